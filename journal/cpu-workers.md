@@ -134,7 +134,28 @@ FUSE over io_uring was not measured again, since it needs a setting of the whole
 
 ## Result
 
-RESULT
+The second design as it first landed, against 06d6d31, with the other changes of that time. `nelfs bench --job-size 30` with four workers on the EPYC guest; seconds, as the median (range) of three alternating runs.
+
+| Client's CPUs | Interface | Job | 06d6d31 | Workers | Ratio |
+|---|---|---|--:|--:|--:|
+| 5 | Mount | Build | 1.75 (1.46–2.02) | 1.18 (1.04–1.19) | 0.67 |
+| | | Import | 1.81 (1.68–1.87) | 1.16 (1.07–1.21) | 0.64 |
+| | | Render | 0.93 (0.80–1.07) | 0.56 (0.53–0.65) | 0.61 |
+| | `nelfs run` | Build | 1.05 (0.98–1.33) | 0.78 (0.71–0.84) | 0.74 |
+| | | Import | 1.22 (1.05–1.36) | 0.83 (0.78–0.90) | 0.68 |
+| | | Render | 0.68 (0.60–0.77) | 0.48 (0.47–0.49) | 0.72 |
+| 29 | Mount | Build | 1.37 (1.35–1.42) | 1.10 (1.07–1.15) | 0.80 |
+| | | Import | 1.34 (1.31–1.36) | 1.23 (1.08–1.28) | 0.92 |
+| | | Render | 0.77 (0.77–0.79) | 0.62 (0.55–0.63) | 0.80 |
+| | `nelfs run` | Build | 0.91 (0.90–0.99) | 0.83 (0.75–0.89) | 0.91 |
+| | | Import | 0.98 (0.97–1.12) | 0.94 (0.89–1.00) | 0.96 |
+| | | Render | 0.49 (0.45–0.63) | 0.49 (0.45–0.51) | 1.00 |
+| 5, with five busy loops | Mount | Build | 2.61 (2.31–2.62) | 1.85 (1.80–1.86) | 0.71 |
+| | | Import | 3.39 (3.11–3.58) | 2.63 (2.41–2.66) | 0.78 |
+| | `nelfs run` | Build | 1.35 (1.35–1.39) | 1.32 (1.29–1.35) | 0.98 |
+| | | Import | 1.89 (1.72–1.97) | 1.74 (1.73–1.86) | 0.92 |
+
+The whole series took 0.69 of the CPU time. Two cases lost. A read of 1 MiB took 1.39 ms instead of 1.21, since the threads of its parts no longer polled; they now do again. And 32 callers on 20 CPUs made 16,000 `stat` calls a second through the mount, against 23,000 in an earlier series. That led to the second program.
 
 ## What stands in the way
 
