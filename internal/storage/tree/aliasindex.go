@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"math"
 	"os"
@@ -185,6 +186,20 @@ func (t *Aliases) MoveToIndex(state AliasState) error {
 		}
 	}
 	return nil
+}
+
+// PrefetchIndex reads the whole index sequentially, before a scan. Each lookup would otherwise fault
+// in one page, and a page fault keeps its P, so that only GOMAXPROCS of them are in flight.
+func (t *Aliases) PrefetchIndex() {
+	t.mu.RLock()
+	index := t.index
+	if t.mu.RUnlock(); index == nil {
+		return
+	}
+	if file, err := os.Open(index.database.Path()); err == nil {
+		_, _ = io.Copy(io.Discard, file) // a lookup meets any error again
+		_ = file.Close()
+	}
 }
 
 func (t *Aliases) close() {

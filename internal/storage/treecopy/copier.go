@@ -94,6 +94,7 @@ func NewCopier(t *Tree, options Options) (*Copier, error) {
 		c.pushChanges(&c.scan, options.Differences)
 		c.Differences = nil
 	} else {
+		t.Aliases.PrefetchIndex()
 		c.directoryTimes[t.Root] = protocol.Timestamp{}
 		c.pushScan(&c.scan, t.Root)
 		c.pushUpdate(&c.scan, t.Root, Range{})
