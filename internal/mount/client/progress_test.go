@@ -184,3 +184,17 @@ func TestCallOutlastsTheClientsOwnDelay(t *testing.T) {
 		})
 	}
 }
+
+func TestProgressPostponesACallAfterTheOwnDelayOfItsProcess(t *testing.T) {
+	const delay, hangTime = 2 * CallTimeout, 5 * time.Minute
+	lateRunEnd.Store(nil)
+	defer lateRunEnd.Store(nil)
+	failureTime := measureTimeout(t, func(clock time.Duration) time.Duration {
+		if clock < delay { // another Client's ticks are late, and this one sees no progress
+			lateRunEnd.Store(new(time.Now().Add(maxFrameGap)))
+			return 0
+		}
+		return min(clock, hangTime)
+	})
+	require.Equal(t, hangTime+CallTimeout, failureTime)
+}

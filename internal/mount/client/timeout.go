@@ -189,7 +189,9 @@ func (t *callTimeout) updateExpiryLocked() time.Time {
 		limit = t.getSoftExpiryLocked()
 	}
 	if end := t.client.getLateRunEndLocked(); end.After(limit) && !t.isKilled {
-		limit = end
+		if limit = end; t.start.progress != nil && end.After(t.getRequestExpiry()) { // so that the server's progress postpones it further
+			t.start = callStart{end.Add(-CallTimeout), t.client.GetProgress()}
+		}
 	}
 	if limit.After(t.expiry) {
 		t.expiry = limit
