@@ -133,3 +133,46 @@ connection's thread had kept, which were worth 11 to 13 µs (server-call-cost.md
 limit there is about 31 µs: a ping, 4 µs of mutations, and 6 µs of file calls from the study. A `stat` still takes 23 µs more than a
 ping on 16 cores, and no profile shows why. Removing `RESOLVE_BENEATH` gained nothing measurable, so that guess was wrong. The
 suspects are the shared descriptor table and the hot files' dentries. The partitions of `hold` were not measured by themselves.
+
+## Where the slowest 1% comes from
+
+The same guest, on a quiet host. `perf` on the server's 16 vCPUs, and a build that logged each step of a loop that took over 0.6 ms.
+
+**The CPU time has no single cause.** No function has over 3%, and the kernel's spinlocks together have 1.5%. So the suspects above, the descriptor table and the dentries, were a wrong guess.
+
+| Share of the CPUs, saturated | `stat`, 46 µs | Render mix, 56 µs |
+|---|--:|--:|
+| Encrypt and send, which on loopback includes the peer's receive | 29% | 27% |
+| `TryRead`: the opens; `name_to_handle_at`, `statx` and `close`; the rest | 11%; 8%; 11% | 10%; 8%; 13% |
+| Receive and decrypt | 12% | 10% |
+| Encode the reply | 7% | 6% |
+| Calls on goroutines | 0% | 6% |
+| Leases, users and authenticators | 6% | 5% |
+| Idle | 7% | 5% |
+
+A ping takes 20 µs there, and a `stat` costs more through its 700 bytes of reply as well as its four system calls. A branch-free varint encoder gained nothing measurable, and was not kept.
+
+**The p99 is loops that lose their CPU.** In 2.5 s at 200,000 calls/s, steps of over 0.6 ms added up to 1.9 s, 5% of the loops' time. They took up to 9 ms, and hit lookups, sends and receives in proportion
+to their share of the CPU time. With 10 ms of stolen time they were still 1.0 s, and with 13 loops 0.3 s. So the kernel leaves two threads on one CPU. Waiting for a P after a yield added 0.3 to 0.5 s, and vacant loops 5 ms.
+
+| One run each; p50 and p99 of reads, ms | 100,000 calls/s | 200,000 | 200,000 without mutations |
+|---|---|---|---|
+| 16 loops, 16 Ps | 0.18; 1.04 | 0.57; 7.8 | 0.34; 3.8 |
+| No loop is ever vacant | 0.18; 0.97 | 0.47; 6.9 | 0.29; 3.4 |
+| And none polls | 0.18; 0.98 | 0.44; 6.8 | 0.27; 3.2 |
+| That with 20 Ps (a faster host) | 0.14; 0.75 | 0.25; 4.5 | 0.18; 1.7 |
+| That with 24 Ps, which loops keep, and no yield | 0.15; 0.74 | 0.30; 8.3 | 0.22; 6.5 |
+| The same with 13 loops | 0.14; 0.72 | 0.25; 6.2 | 0.21; 5.5 |
+
+So from 3,000 requests a second for each CPU, with hundreds of connections, each loop is **pinned**: it has a thread and a CPU, keeps its P, and neither yields nor vacates. The process then has half as many Ps again.
+
+## What the loops answer
+
+`nelfs_server_immediate_calls_total` counts them. In the farm job on 8 mounts it was 87% of 15,948 requests. The others were page reads (4.5%), names that the kernel had not cached (2.7%),
+paths through directories that the server had not (1.7%), listings (1.2%) and first reads of a file (1.0%).
+
+- **Symlinks** are answered now. A target outside the inode may need the disk, so it must have been read in the last 4 to 8 s.
+- **So is a name below a directory that does not exist,** which every include path produces.
+- **Page reads are not.** 720 of 730 exceeded 32 KiB, and a loop that encrypted those would delay its other connections.
+- **An absent name no longer switches credentials.** On 16 vCPUs the six system calls and the freeing of their credentials were about a quarter of a miss. The loop opens "directory/." as the user, and the goroutine
+  looks the name up with privilege. Looking it up first, and then trying the loop again, would have let the time of an `EACCES` show whether the name exists.
