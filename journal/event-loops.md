@@ -173,6 +173,6 @@ paths through directories that the server had not (1.7%), listings (1.2%) and fi
 
 - **Symlinks** are answered now. A target outside the inode may need the disk, so it must have been read in the last 4 to 8 s.
 - **So is a name below a directory that does not exist,** which every include path produces.
-- **Page reads are not.** 720 of 730 exceeded 32 KiB, and a loop that encrypted those would delay its other connections.
+- **Page reads are not.** 720 of 738 exceeded 32 KiB, and a loop that encrypted those would delay its other connections.
 - **An absent name no longer switches credentials.** On 16 vCPUs the six system calls and the freeing of their credentials were about a quarter of a miss. The loop opens "directory/." as the user, and the goroutine
   looks the name up with privilege. Looking it up first, and then trying the loop again, would have let the time of an `EACCES` show whether the name exists.

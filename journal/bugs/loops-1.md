@@ -33,12 +33,15 @@ in which only the server starves.
 ## Attempts
 
 - The first fix alone changed neither result. With the second, the starved server passed, and drained the storm in 126 s.
-- The third took five runs. One client's ticks can be on time while its reader starves, so the delay is the process's.
+- The third took seven runs. One client's ticks can be on time while its reader starves, so the delay is the process's.
   A goroutine that ran late itself overwrote a later time with its own. And a mutation that was answered "late" failed on a path of its own.
   Extending calls by the whole delay was tried too, and removed: a pause that ends after 24 s would then break the bound of 30 s.
+  A call that had outlasted the delay had no credit left, so it now starts again from the end of the excuse.
+- **The first configuration still does not pass.** Its last run had no `ETIMEDOUT`, and a nearly idle server. But the one process of all clients left some without a ping for a whole lease,
+  so their sessions ended, and a call gave `EIO` as documented. That needs a generator in several processes.
 - The server once had two Ps for each CPU, with which `rpc.IsSaturated` noticed a queue later. That was not the cause.
 
 ## Test
 
-`TestCallsThatWaitForATokenHaveNoGoroutineAndBlockNoReader` and `TestTurnsAreShortWhileManyConnectionsWait` in `internal/server`, and `TestCallOutlastsTheClientsOwnDelay` in
+`TestCallsThatWaitForATokenHaveNoGoroutineAndBlockNoReader` and `TestTurnsAreShortWhileManyConnectionsWait` in `internal/server`, and the two tests of `OwnDelay` in
 `internal/mount/client`. The bound on yields has only the storm.
