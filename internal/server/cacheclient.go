@@ -80,11 +80,11 @@ func (l *cacheLink) startForward(request *cachewire.Request, e *executor) {
 		client.main.prepareCall(call, metrics.ReadClock())
 		client.forwardCount.Add(1)
 		if l.startJob(client.main.getOwner(call.Request), l.forwardTokens, forwarded.Length, func(job *linkJob) {
-			response.Forward.IsDeclined = !client.executeForward(call, job)
-			response.Forward.Reply = call.Reply
+			if response.Forward.IsDeclined = !client.executeForward(call, job); !response.Forward.IsDeclined {
+				response.Forward.Reply = call.Reply
+			}
 			client.forwardCount.Add(-1)
-			l.stream.Enqueue(response)
-			call.Reply.Recycle()
+			l.stream.EnqueueWithData(response, &response.Forward.Reply.Data, &call.Reply)
 			call.Recycle()
 		}) {
 			return

@@ -1,6 +1,8 @@
 package server
 
 import (
+	"bytes"
+	"crypto/rand"
 	"os"
 	"path/filepath"
 	"testing"
@@ -37,6 +39,22 @@ func TestFillsEqualReplies(t *testing.T) {
 	listed := client.requireSuccess(makeFileRequest(protocol.OpReadDirectory, client.requireSuccess(makePathRequest(protocol.OpOpen, "show/shot"))))
 	require.Equal(t, listed.Listing, f.cache.fillListing(inodes[1].ID).Listing)
 	require.Equal(t, client.requireSuccess(makePathRequest(protocol.OpReadLink, "show/shot/link")).Data, f.cache.fillPath("show/shot/link").Inodes[2].Target)
+}
+
+func TestLargeFillsAndForwardsHaveTheirData(t *testing.T) {
+	f := startCacheFixture(t, "ext4")
+	content := make([]byte, protocol.MaxDataSize-1)
+	_, _ = rand.Read(content) // never fails
+	require.NoError(t, os.WriteFile(filepath.Join(f.export, filePath), content, 0))
+	waitForClockTick()
+	mount := f.connectMount()
+	bulkLink, _ := f.dialCache("cache", cachewire.Hello{Volume: "volume", Instance: 1})
+	client, read := f.cache.attachClient(mount), makeFileRequest(protocol.OpRead, mount.requireSuccess(makePathRequest(protocol.OpOpen, filePath)))
+	read.Length = protocol.MaxDataSize
+	for tag, link := range []*scriptedCache{f.cache, bulkLink} {
+		require.True(t, bytes.Equal(content, link.fillData(read.Target.Base.ID).Data))
+		require.True(t, bytes.Equal(content, link.forwardCall(client, 0, uint64(tag+1), read).Reply.Data))
+	}
 }
 
 func TestFillOpensOnlyRegularFilesAndDirectories(t *testing.T) {

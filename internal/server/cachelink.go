@@ -172,7 +172,6 @@ func (l *cacheLink) startFill(request *cachewire.Request) {
 	response, fill := &cachewire.Response{Kind: cachewire.KindFill, ID: request.ID}, &request.Fill
 	isStarted := fill.Length <= protocol.MaxDataSize && l.startJob(fillOwner, l.fillTokens, fill.Length, func(job *linkJob) {
 		var storage protocol.Reply
-		defer storage.Recycle()
 		switch filler := l.hub.volume.GetFiller(); fill.Kind { //nolint:exhaustive // The others have no data.
 		case cachewire.FillAccount:
 			job.releaseVolumeToken() // a name service may take seconds
@@ -182,7 +181,7 @@ func (l *cacheLink) startFill(request *cachewire.Request) {
 		default:
 			response.Fill = filler.Fill(fill, nil)
 		}
-		l.stream.Enqueue(response)
+		l.stream.EnqueueWithData(response, &response.Fill.Data, &storage)
 	})
 	if !isStarted {
 		l.stream.Enqueue(response)

@@ -43,7 +43,7 @@ func delayValidations(cluster *testcluster.Cluster) {
 }
 
 func TestHistoryThroughCaches(t *testing.T) {
-	recordAndCheck(t, testcluster.Options{UsesCaches: true}, workload.StartLibraryRecording, func(*testcluster.Cluster, int) { time.Sleep(time.Second) })
+	recordAndCheck(t, testcluster.Options{UsesCaches: true}, addStableTimes(workload.StartLibraryRecording), func(*testcluster.Cluster, int) { time.Sleep(time.Second) })
 }
 
 func TestHistoryThroughCachesUnderFaults(t *testing.T) {

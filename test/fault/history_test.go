@@ -40,13 +40,16 @@ func recordAndCheck(t *testing.T, options testcluster.Options, startRecording re
 // Without faults, calls race most often. Stale results (P3) and successes after
 // a revocation (P4) show here first.
 func TestHistoryWithoutFaults(t *testing.T) {
-	recordAndCheck(t, testcluster.Options{}, startRecordingWithTimes, func(*testcluster.Cluster, int) { time.Sleep(time.Second) })
+	recordAndCheck(t, testcluster.Options{}, addStableTimes(workload.StartRecording), func(*testcluster.Cluster, int) { time.Sleep(time.Second) })
 }
 
-func startRecordingWithTimes(t *testing.T, mountPaths []string, groupCount int) *workload.Recording {
-	recording := workload.StartRecording(t, mountPaths, groupCount)
-	recording.HasStableTimes = true
-	return recording
+// addStableTimes is for a history without a recovery or failover.
+func addStableTimes(startRecording recordingStarter) recordingStarter {
+	return func(t *testing.T, mountPaths []string, groupCount int) *workload.Recording {
+		recording := startRecording(t, mountPaths, groupCount)
+		recording.HasStableTimes = true
+		return recording
+	}
 }
 
 func TestHistoryUnderMixedFaults(t *testing.T) { checkMixedFaults(t, workload.StartRecording) }

@@ -73,6 +73,10 @@ var injectedBugs = map[string]struct {
 		"file.CheckAccess(access)", "file.CheckAccess(unix.R_OK)",
 		map[string]string{"TestHistoryWithoutFaults": notLinearizable},
 	},
+	"caches keep a directory's old times": {
+		"(request.Mode == Parent || request.Mode == Exclusive)", "(request.Mode == Exclusive)",
+		map[string]string{"TestHistoryThroughCaches": notLinearizable},
+	},
 	"the deadline is ignored": {
 		"g.clock() > call.GetDeadline() || ", "",
 		map[string]string{"TestUnreachableServer/requests-lost": "took effect after it had failed"},

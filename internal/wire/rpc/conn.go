@@ -130,18 +130,21 @@ func (c *Conn) EnqueueRequest(request *protocol.Request, isDataConstant bool) {
 }
 
 // EnqueueReply is Enqueue, and takes over the reply's Data, which it recycles.
-func (c *Conn) EnqueueReply(reply *protocol.Reply) {
-	if len(reply.Data) < minPayloadSize {
-		c.Enqueue(reply)
-		reply.Recycle()
+func (c *Conn) EnqueueReply(reply *protocol.Reply) { c.EnqueueWithData(reply, &reply.Data, reply) }
+
+// EnqueueWithData is Enqueue for a message whose last field is *data. It takes over that, and recycles its owner.
+func (c *Conn) EnqueueWithData(message codec.Message, data *[]byte, owner *protocol.Reply) {
+	if len(*data) < minPayloadSize {
+		c.Enqueue(message)
+		owner.Recycle()
 		return
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !c.isClosed {
-		kept := *reply
-		reply.Data = nil
-		c.appendPayloadLocked(reply, &kept)
+		kept := *owner
+		kept.Data, *data = *data, nil
+		c.appendPayloadLocked(message, &kept)
 	}
 }
 
