@@ -18,14 +18,14 @@ import (
 )
 
 const (
-	// linkInputSize has room for the largest validation of ordinary checks.
+	// linkInputSize has room for a validation of MaxCheckCount ordinary checks.
 	linkInputSize = 64 << 10
 	// A link refuses fills and forwards beyond maxLinkJobCount, so that its reader never waits for them.
 	maxLinkJobCount = 16 << 10
 )
 
-// cacheLink is one connection from a cache. Its reader executes attachments and validations, which
-// wait for no token, and starts a goroutine for each fill and forward.
+// cacheLink is one connection from a cache. Its reader (cachereader.go) executes attachments and
+// validations, which wait for no token, and starts a goroutine for each fill or forward that may block.
 type cacheLink struct {
 	*cachePeer
 	stream    *rpc.Conn
