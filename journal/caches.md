@@ -96,7 +96,7 @@ all others, so a sender has it only while it queues for a CPU. The effect of `SO
 ## Measurements
 
 An idle 32-vCPU EPYC guest, Linux 6.18, loopback TLS. The primary and each cache have one CPU, and the volume gets hot by itself.
-Medians of three runs, with their ranges.
+Medians of three runs, with their ranges. The rows for 0 and 2 caches are from just before large replies took turns.
 
 ```sh
 go test ./test/caches -run XXX -bench Sessions -benchtime 1x -caches 0,1,2,4,8 -sessions 500 -mixes readonly,stat,bulk -duration 2s -warm-up 2s
@@ -126,7 +126,7 @@ With 54 real mounts (`-bench Mounts -mounts 54 -threads 6`, at an earlier commit
 
 In the farm job with 4,000 mounts and 12 caches, after validations could overlap, the caches whose CPUs were not stolen answered
 about 22,000 calls/s each, in batches of 40, and a call spent 7 ms in the cache. All links at once carried 25,000 bare requests/s each.
-Those were other machines than in the run with one validation in flight.
+Its machines were noisier than those of the run with one validation in flight, so the two are not a clean comparison.
 
 ## Wrong guesses
 

@@ -53,6 +53,9 @@ var scenarios = []scenario{
 	{"target of a symlink", lookUpThroughSymlink, runMutation(makeRename("show/shot", "show/moved"))},
 	{"listing", func(m *testMount) protocol.Request { return m.makeRead("show/shot", 0, 4096) }, runMutation(makeMkdir("show/shot/new"))},
 	{"data", func(m *testMount) protocol.Request { return m.makeRead(filePath, 0, 16) }, func(m *testMount) { m.overwriteFile([]byte("changed")) }},
+	{"foreign creation", lookUp("show/shot/new"), func(m *testMount) {
+		require.NoError(m.t, exec.Command("mkdir", filepath.Join(m.export, "show/shot/new")).Run())
+	}},
 	{"foreign change", lookUp(filePath), func(m *testMount) {
 		require.NoError(m.t, exec.Command("chmod", "600", filepath.Join(m.export, filePath)).Run())
 	}},

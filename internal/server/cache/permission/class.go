@@ -24,6 +24,9 @@ import (
 // DefaultClassCount classes take about 64 MB of kernel memory.
 const DefaultClassCount = 1 << 16
 
+// maxTotalACLSize bounds the ACLs of all classes. One can have 64 KiB.
+const maxTotalACLSize = 32 << 20
+
 // inputs are what generic_permission in fs/namei.c reads of an inode for a read, search or execution.
 type inputs struct {
 	mode, uid, gid uint32
@@ -45,9 +48,10 @@ type Table struct {
 	rootFD        int // of a mount that is in no namespace
 	maxClassCount int
 
-	mu         sync.Mutex
-	classes    map[inputs]*Class
-	lastNumber uint64
+	mu           sync.Mutex
+	classes      map[inputs]*Class
+	lastNumber   uint64
+	totalACLSize int
 }
 
 // NewTable returns a Table that keeps at most maxClassCount classes. It needs CAP_SYS_ADMIN.
@@ -83,12 +87,12 @@ func (t *Table) FindClass(attributes *protocol.Attributes, acl []byte) (*Class, 
 		return class, nil
 	}
 	for _, random := range t.classes {
-		if len(t.classes) < t.maxClassCount {
+		if len(t.classes) < t.maxClassCount && t.totalACLSize+len(acl) <= maxTotalACLSize {
 			break
 		}
 		t.removeClassLocked(random)
 	}
-	t.lastNumber++
+	t.lastNumber, t.totalACLSize = t.lastNumber+1, t.totalACLSize+len(acl)
 	class := &Class{inputs: key, name: strconv.FormatUint(t.lastNumber, 36)}
 	if err := t.createProxy(class); err != nil {
 		t.removeClassLocked(class)
@@ -103,6 +107,7 @@ func (c *Class) isDirectory() bool { return c.inputs.mode&unix.S_IFMT == unix.S_
 func (t *Table) removeClassLocked(class *Class) {
 	class.isRemoved.Store(true)
 	delete(t.classes, class.inputs)
+	t.totalACLSize -= len(class.inputs.acl)
 	flags := 0
 	if class.isDirectory() {
 		flags = unix.AT_REMOVEDIR

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -100,6 +101,19 @@ func TestRemovedClassPermitsNothing(t *testing.T) {
 	require.True(t, removed.IsRemoved())
 	require.False(t, checker.IsPermitted(&user, []*Class{removed}, nil, 0))
 	require.True(t, checker.IsPermitted(&user, []*Class{added}, nil, 0))
+}
+
+func TestLargeACLsAreBounded(t *testing.T) {
+	table, acl := newTestTable(t, DefaultClassCount), binary.LittleEndian.AppendUint32(nil, 2)
+	for index, tag := range slices.Concat([]uint64{0x01}, slices.Repeat([]uint64{0x02}, 8000), []uint64{0x04, 0x10, 0x20}) {
+		acl = binary.LittleEndian.AppendUint64(acl, tag|unix.R_OK<<16|uint64(index)<<32)
+	}
+	maxCount := maxTotalACLSize / len(acl)
+	for uid := range uint32(maxCount + 10) {
+		_, err := table.FindClass(&protocol.Attributes{Mode: unix.S_IFREG | 0o444, UID: uid}, acl)
+		require.NoError(t, err)
+	}
+	require.Len(t, table.classes, maxCount)
 }
 
 func BenchmarkOpenThroughThreeClasses(b *testing.B) {
