@@ -8,6 +8,7 @@ import (
 	"math"
 	"os"
 	"slices"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -47,8 +48,8 @@ func (s *FollowerState) Code(c *codec.Codec) {
 	}
 }
 
-// Follower applies a primary's log to a standby's tree: each change once it has the outcome, one at a time, advancing
-// the marker after each. That is redo without end, so a crash is handled in the same way. Its user must serialize all uses.
+// Follower applies a primary's log to a standby's tree: each change once it has the outcome, alone or in a changeGroup,
+// advancing the marker after each. That is redo without end, so a crash is handled in the same way. Its user must serialize all uses.
 //
 // Invariant: before the tree has a change, the standby's log durably has its outcome, or an intent from
 // which Finish repeats it exactly. As on a primary, the marker may thus be beyond the end of the log.
@@ -64,8 +65,10 @@ type Follower struct {
 	// ApplyErr ended a recovery. The log is kept for the next, unless a catch-up starts first.
 	ApplyErr error
 	// noted has the aliases with a note, by the number of snapshots since.
-	noted [3][]tree.Alias
-	// onApplied, unless it is nil, gets each record's position in the primary's log.
+	noted   [3][]tree.Alias
+	notesMu sync.Mutex  // guards noted and notes among the changes of a group
+	group   changeGroup // empty between calls
+	// onApplied, unless it is nil, gets the position in the primary's log up to which the tree has the records.
 	onApplied func(wal.Position)
 	// onChange, unless it is nil, gets each change before it is applied.
 	onChange ChangeVisitor
@@ -86,7 +89,7 @@ func NewFollower(replica *Replica, state *FollowerState) *Follower {
 	return f
 }
 
-// Start prepares a follower that no recovery has made. onApplied gets each later record's position
+// Start prepares a follower that no recovery has made. onApplied gets later records' positions
 // in the primary's log, and onChange each change.
 func (f *Follower) Start(onApplied func(wal.Position), onChange ChangeVisitor) (err error) {
 	replica := f.replica
@@ -151,7 +154,7 @@ func (f *Follower) Recover(batches []ReceivedBatch) (err error) {
 	}
 	f.contents = contentTable{}
 	for _, batch := range batches {
-		if err := f.ApplyBatch(batch); err != nil {
+		if err := f.ApplyBatches([]ReceivedBatch{batch}); err != nil {
 			return err
 		}
 	}
@@ -186,40 +189,104 @@ func (b ReceivedBatch) visitRecords(visit func(ownPosition, primaryPosition wal.
 	})
 }
 
-// ApplyBatch applies the records of batch, which is appended to the standby's log. It flushes that log if a change needs it.
-func (f *Follower) ApplyBatch(batch ReceivedBatch) error {
-	f.AppliedPosition = batch.Position
-	err := batch.visitRecords(func(position, primaryPosition wal.Position, next *record.Record) error {
-		f.AppliedPosition = position
-		f.finished = f.finished[:0]
-		hasDurableIntent := f.Redo.unfinished[next.ID].position < batch.ConfirmedPosition
-		f.AddRecord(primaryPosition, next)
-		f.replica.ApplyRecord(primaryPosition, next)
-		if next.StagePart != nil {
-			f.finished = append(f.finished, loggedChange{id: next.ID, end: next})
+// ApplyBatches applies the records of batches, which are appended to the standby's log. It flushes that log if a change needs it.
+func (f *Follower) ApplyBatches(batches []ReceivedBatch) (err error) {
+	for _, batch := range batches {
+		f.AppliedPosition = batch.Position
+		err = batch.visitRecords(func(position, primaryPosition wal.Position, next *record.Record) error {
+			return f.applyRecord(batch, position, primaryPosition, next)
+		})
+		if f.ReceivedPosition, f.ConfirmedPosition = batch.End, batch.ConfirmedPosition; err != nil {
+			break
 		}
-		if len(f.finished) > 0 {
-			if !hasDurableIntent || !f.finished[0].followsFromIntent() {
-				if err := f.replica.Log.Flush(batch.Position); err != nil {
-					return err
-				}
-			}
-			if f.onChange != nil {
-				f.onChange.visitChange(&f.finished[0])
-			}
-			if err := f.applyChange(f.finished[0], position, primaryPosition); err != nil {
-				// With the outcome, the next start repeats the failure, and so knows that this replica cannot take over.
-				_ = f.replica.Log.Flush(batch.Position) // its failure is reported by the log
-				return fmt.Errorf("apply the change at position %d of the primary's log: %w", primaryPosition, f.replica.describeChange(f.finished[0].intent, err))
-			}
-		}
-		if f.onApplied != nil {
-			f.onApplied(primaryPosition)
-		}
-		return nil
-	})
-	f.ReceivedPosition, f.ConfirmedPosition = batch.End, batch.ConfirmedPosition
+	}
+	if err == nil {
+		err = f.applyGroup()
+	}
+	if err != nil { // with the outcome, the next start repeats the failure, and so knows that this replica cannot take over
+		_ = f.replica.Log.Flush(math.MaxUint64) // its failure is reported by the log
+	}
 	return err
+}
+
+// applyRecord applies next, or adds its change to the group.
+func (f *Follower) applyRecord(batch ReceivedBatch, position, primaryPosition wal.Position, next *record.Record) error {
+	f.AppliedPosition = position
+	f.finished = f.finished[:0]
+	hasDurableIntent := f.Redo.unfinished[next.ID].position < batch.ConfirmedPosition
+	f.AddRecord(primaryPosition, next)
+	f.replica.ApplyRecord(primaryPosition, next)
+	if next.StagePart != nil {
+		f.finished = append(f.finished, loggedChange{id: next.ID, end: next, position: primaryPosition})
+	}
+	if len(f.finished) > 0 {
+		if !hasDurableIntent || !f.finished[0].followsFromIntent() {
+			if err := f.replica.Log.Flush(batch.Position); err != nil {
+				return err
+			}
+		}
+		if f.onChange != nil {
+			f.onChange.visitChange(&f.finished[0])
+		}
+		if err := f.scheduleChange(f.finished[0], position); err != nil {
+			return err
+		}
+	}
+	f.group.endPosition = primaryPosition
+	if len(f.group.changes) == 0 {
+		f.reportApplied()
+	}
+	return nil
+}
+
+// scheduleChange applies change, which is at position in the standby's log, or adds it to the group.
+func (f *Follower) scheduleChange(change loggedChange, position wal.Position) error {
+	isGrouped := f.onApplied != nil && mayRunInParallel(&change) // a recovery applies one change at a time
+	if !isGrouped || !f.group.accepts(&change) {
+		if err := f.applyGroup(); err != nil {
+			return err
+		}
+	}
+	if change.end.Effects != nil {
+		if change.intent == nil {
+			return f.describeApplyError(change, errors.New("the outcome has no intent"))
+		}
+		f.directoryTimes.add(change.intent, change.end, true, false)
+	}
+	if isGrouped {
+		f.group.addChange(change, position)
+		return nil
+	}
+	return f.describeApplyError(change, f.applyChange(change, position))
+}
+
+// applyGroup applies and empties the group.
+func (f *Follower) applyGroup() error {
+	if len(f.group.changes) == 0 {
+		return nil
+	}
+	err := f.group.runInParallel(func(change loggedChange) error { return f.describeApplyError(change, f.changeTree(change)) })
+	if f.group.clear(); err == nil {
+		err = f.advanceMarker(f.group.markerPosition)
+	}
+	if err == nil {
+		f.reportApplied()
+	}
+	return err
+}
+
+func (f *Follower) reportApplied() {
+	if f.onApplied != nil {
+		f.onApplied(f.group.endPosition)
+	}
+}
+
+// describeApplyError returns nil if err is nil.
+func (f *Follower) describeApplyError(change loggedChange, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("apply the change at position %d of the primary's log: %w", change.position, f.replica.describeChange(change.intent, err))
 }
 
 // followsFromIntent reports whether completing the intent alone has the same effect as the finished change.
@@ -227,15 +294,8 @@ func (c *loggedChange) followsFromIntent() bool {
 	return c.intent != nil && c.intent.IsCompletedBy(c.end.Outcome) && !c.end.Effects.IsSynced && !c.intent.NeedsOutcome()
 }
 
-// applyChange brings the tree up to a change that the tree lacks, has, or has in part if it is the first beyond the marker.
-func (f *Follower) applyChange(change loggedChange, position, primaryPosition wal.Position) (err error) {
-	replica, in, end := f.replica, change.intent, change.end
-	if end.Effects != nil {
-		if in == nil {
-			return errors.New("the outcome has no intent")
-		}
-		f.directoryTimes.add(in, end, true, false)
-	}
+// applyChange brings the tree up to a change that the tree lacks, has, or has in part if no change beyond the marker conflicts with it.
+func (f *Follower) applyChange(change loggedChange, position wal.Position) error {
 	if position <= f.survivedPosition {
 		return f.noteSurvivedChange(change)
 	}
@@ -244,11 +304,26 @@ func (f *Follower) applyChange(change loggedChange, position, primaryPosition wa
 			return err
 		}
 	}
+	if err := f.changeTree(change); err != nil {
+		return err
+	}
+	if err := f.advanceMarker(position); err != nil {
+		return err
+	}
+	if change.intent != nil {
+		f.replica.Stages.RemoveStage(change.id.Session, change.intent.StageID)
+	}
+	return f.endInPlaceWrite(change)
+}
+
+// changeTree makes the system calls of change. For the changes of one group, it runs concurrently.
+func (f *Follower) changeTree(change loggedChange) (err error) {
+	in, end := change.intent, change.end
 	switch {
 	case end.StagePart != nil:
-		err = f.applyPart(end, primaryPosition)
+		err = f.applyPart(end, change.position)
 	case in == nil:
-		err = replica.RemoveOrphan(end.FreedOrphan)
+		err = f.replica.RemoveOrphan(end.FreedOrphan)
 	case change.isUnloggedSuccess():
 		err = f.applyUnloggedWrite(in)
 	case end.Outcome.Errno == 0:
@@ -257,16 +332,11 @@ func (f *Follower) applyChange(change loggedChange, position, primaryPosition wa
 	if err == nil && end.Effects != nil && end.Effects.IsSynced && !change.isUnloggedSuccess() {
 		err = f.settleSyncedFile(change)
 	}
-	if err := cmp.Or(err, replica.Lifecycle.RunFailpoint("followed")); err != nil {
-		return err
-	}
-	if err := cmp.Or(replica.Marker.Advance(position), replica.Lifecycle.RunFailpoint("marker-advanced")); err != nil {
-		return err
-	}
-	if in != nil {
-		replica.Stages.RemoveStage(change.id.Session, in.StageID)
-	}
-	return f.endInPlaceWrite(change)
+	return cmp.Or(err, f.replica.Lifecycle.RunFailpoint("followed"))
+}
+
+func (f *Follower) advanceMarker(position wal.Position) error {
+	return cmp.Or(f.replica.Marker.Advance(position), f.replica.Lifecycle.RunFailpoint("marker-advanced"))
 }
 
 func (f *Follower) noteSurvivedChange(change loggedChange) error {
@@ -298,6 +368,8 @@ func (f *Follower) repeatIntent(change loggedChange) error {
 	if err != nil || logged == (tree.Alias{}) {
 		return err
 	}
+	f.notesMu.Lock()
+	defer f.notesMu.Unlock()
 	f.noted[0] = append(f.noted[0], own)
 	return replica.RetryWithoutQuotas(func() error { return f.notes.add(own) })
 }

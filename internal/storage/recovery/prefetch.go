@@ -15,8 +15,8 @@ import (
 // maxPrefetchCount bounds the threads that wait for the disk.
 const maxPrefetchCount = 64
 
-// Prefetcher reads the inodes and directory entries that intents name, in parallel. A Follower and a Redo apply one change at a
-// time, and would wait for one cache miss at a time: no read reaches a standby, and a power loss empties every cache.
+// Prefetcher reads the inodes and directory entries that intents name, in parallel. A Redo applies one change at a time, and
+// a Follower few, so they would wait for each cache miss: no read reaches a standby, and a power loss empties every cache.
 // It changes nothing, and may run beside the Follower.
 type Prefetcher struct {
 	tree        *tree.Tree

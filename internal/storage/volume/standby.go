@@ -175,18 +175,21 @@ func (s *Standby) runApplier() {
 	v := s.volume
 	var checkpoint *time.Timer
 	isDue := make(chan struct{}, 1)
-	for next := range s.queue {
+	for first := range s.queue {
+		queued, batches := s.takeQueued(first)
 		v.checkClock()
 		if v.roleMu.Lock(); v.lifecycle.Err() == nil {
-			if err := v.follower.ApplyBatch(next.ReceivedBatch); err != nil {
+			if err := v.follower.ApplyBatches(batches); err != nil {
 				_ = v.lifecycle.Fail(err)
 			}
 			v.checkClock()
 		}
 		v.roleMu.Unlock()
-		next.waitForPrefetch() // its descriptors must not keep the space of a file that a later batch frees
-		next.reservation.Release()
-		s.backlog.Release(next.cost)
+		for _, next := range queued {
+			next.waitForPrefetch() // its descriptors must not keep the space of a file that a later batch frees
+			next.reservation.Release()
+			s.backlog.Release(next.cost)
+		}
 		select {
 		case isDue <- struct{}{}:
 			checkpoint = time.AfterFunc(v.options.SyncInterval, func() {
@@ -199,6 +202,17 @@ func (s *Standby) runApplier() {
 	if checkpoint != nil {
 		checkpoint.Stop()
 	}
+}
+
+// takeQueued returns first and the batches that are waiting behind it, whose changes can then be applied together.
+func (s *Standby) takeQueued(first queuedBatch) (queued []queuedBatch, batches []recovery.ReceivedBatch) {
+	const maxCost = maxBacklogCost / 8
+	queued, batches = append(queued, first), append(batches, first.ReceivedBatch)
+	for cost := first.cost; cost < maxCost && len(s.queue) > 0; {
+		next := <-s.queue
+		queued, batches, cost = append(queued, next), append(batches, next.ReceivedBatch), cost+next.cost
+	}
+	return queued, batches
 }
 
 // GetAppliedPositions delivers the position, in the primary's log, of the latest record that the tree has.
