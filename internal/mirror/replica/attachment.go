@@ -42,7 +42,7 @@ type attachment struct {
 	isAttached, isReady bool
 	hasLogStream        atomic.Bool // set with the first sender
 	sender              *logSender  // nil until the standby opens a log stream
-	unflushedParts      []Part      // in the order of the log, until the standby has flushed them
+	unflushedParts      []Part      // in the order of the log; retained until the standby has flushed them
 	payloads            payloadQueues
 	undoWaits           undoWaits
 
@@ -98,6 +98,7 @@ func (a *attachment) ShipEarly(part *record.ShippedBatch) {
 
 // addPartLocked may release mu.
 func (a *attachment) addPartLocked(part Part) {
+	part.Batch.Retain()
 	if a.unflushedParts = append(a.unflushedParts, part); a.sender != nil {
 		a.primary.sendLocked(a.sender, part)
 	} else {
@@ -107,7 +108,11 @@ func (a *attachment) addPartLocked(part Part) {
 
 // noteFlushedLocked records that the standby has flushed the batches that end at or before position.
 func (a *attachment) noteFlushedLocked(position wal.Position) {
-	a.unflushedParts = slices.DeleteFunc(a.unflushedParts, func(part Part) bool { return part.Batch.End <= position })
+	count := 0
+	for ; count < len(a.unflushedParts) && a.unflushedParts[count].Batch.End <= position; count++ {
+		a.unflushedParts[count].Batch.Release()
+	}
+	a.unflushedParts = slices.Delete(a.unflushedParts, 0, count)
 	a.flushed.advance(position, a.primary.volume.ReadClock())
 }
 

@@ -24,8 +24,13 @@ type logSender struct {
 	receiver *rpc.Receiver
 
 	// Primary.mu guards these.
-	queue     []Part // in the order of the log
+	queue     []Part // in the order of the log, and retained
 	isSending bool   // some goroutine runs sendQueueLocked, or is about to
+}
+
+func (s *logSender) addPart(part Part) {
+	part.Batch.Retain()
+	s.queue = append(s.queue, part)
 }
 
 // serveLogStream returns when the connection has ended.
@@ -62,7 +67,7 @@ func (a *attachment) replaceSenderLocked(sender *logSender, position wal.Positio
 	for _, part := range a.unflushedParts {
 		if position < part.Batch.End {
 			part.Batch.Batch = part.Batch.GetSuffix(position)
-			sender.queue = append(sender.queue, part)
+			sender.addPart(part)
 		}
 	}
 	a.primary.sendInBackgroundLocked(sender) // the caller holds the receiver
@@ -70,7 +75,7 @@ func (a *attachment) replaceSenderLocked(sender *logSender, position wal.Positio
 
 // sendLocked may release mu.
 func (p *Primary) sendLocked(sender *logSender, part Part) {
-	if sender.queue = append(sender.queue, part); sender.isSending {
+	if sender.addPart(part); sender.isSending {
 		return
 	} else if len(part.Batch.Payload) > maxInlineSize {
 		p.sendInBackgroundLocked(sender)
@@ -96,6 +101,7 @@ func (p *Primary) sendQueueLocked(sender *logSender) {
 		sender.queue = slices.Delete(sender.queue, 0, 1)
 		p.mu.Unlock()
 		sender.writePart(part)
+		part.Batch.Release()
 		p.mu.Lock()
 	}
 	sender.isSending = false

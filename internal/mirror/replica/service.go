@@ -231,6 +231,7 @@ func (s *Service) Fetch(request *Request[wal.Position], part *Part) error {
 			}
 		}
 		*part = a.unflushedParts[0].getPart(position, record.MaxShippedSize)
+		part.Batch.Retain() // for good, since net/rpc does not tell when it has encoded the reply
 		return nil
 	})
 }

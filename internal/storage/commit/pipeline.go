@@ -8,6 +8,7 @@ import (
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/recordlog"
 	"nelmark.example/nelfs/internal/storage/wal"
+	"nelmark.example/nelfs/internal/sys/bufferpool"
 	"nelmark.example/nelfs/internal/wire/codec"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -19,7 +20,8 @@ func (c *Committer) commitIntent(p *plan) (none session.Result, err error) {
 	if err := c.completeIntent(p); err != nil {
 		return none, err
 	}
-	data, reservation, err := c.reserveIntent(p)
+	buffer := bufferpool.Get(len(in.Data) + record.MaxOutcomeSize) // most encodings fit
+	data, reservation, err := c.reserveIntent(p, buffer.Data)
 	if err != nil {
 		return none, err
 	}
@@ -29,6 +31,7 @@ func (c *Committer) commitIntent(p *plan) (none session.Result, err error) {
 		c.Records.AllowDeferral(p.unlogged)
 	}
 	position, markOwner := c.Marks.AppendIntent(reservation, data, in)
+	buffer.Release()
 	mode := selectCommitMode(modeInputs{request: request, intent: in, session: id.Session, markOwner: markOwner, mayUndoCreation: p.mayUndoCreation()})
 	var early *earlyCreation
 	if mode == modeEarlyCreation {
@@ -61,7 +64,7 @@ func (c *Committer) commitIntent(p *plan) (none session.Result, err error) {
 		end.Mark.IsDurable = mode.isDurableAtUnlock()
 	}
 	c.extendRun(in, end)
-	data = codec.Append(data[:0], end)
+	data = codec.Append(make([]byte, 0, record.MaxOutcomeSize), end)
 	if mayDeferOutcome && mode == modeDeferred && in.IsCompletedBy(end.Outcome) && !e.HasSynced {
 		return c.deferOutcome(p, recordlog.PendingOutcome{IntentPosition: position, Reservation: reservation, Record: end, Data: data})
 	}
@@ -111,9 +114,9 @@ func (p *plan) makeDeferral(position wal.Position) *protocol.Deferral {
 	return deferral
 }
 
-// reserveIntent returns the intent's encoding, and room for it and its outcome.
+// reserveIntent returns the intent's encoding, appended to buffer, and room for it and its outcome.
 // A standby needs a stage in the log.
-func (c *Committer) reserveIntent(p *plan) (data []byte, reservation *wal.Reservation, err error) {
+func (c *Committer) reserveIntent(p *plan, buffer []byte) (data []byte, reservation *wal.Reservation, err error) {
 	id, in := p.call.GetRequestID(), &p.intent
 	for {
 		mirror := c.Link.Mirror.Load()
@@ -128,7 +131,7 @@ func (c *Committer) reserveIntent(p *plan) (data []byte, reservation *wal.Reserv
 				return nil, nil, err
 			}
 		}
-		data = codec.Append(make([]byte, 0, 512), &record.Record{ID: id, Intent: in})
+		data = codec.Append(buffer, &record.Record{ID: id, Intent: in})
 		if reservation, err = c.Log.Reserve(len(data)+record.MaxOutcomeSize, 2); err != nil {
 			return nil, nil, err
 		}

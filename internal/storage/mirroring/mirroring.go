@@ -38,7 +38,7 @@ type Link struct {
 
 // Mirror takes a primary's log to its standby.
 type Mirror interface {
-	// Ship is called for one batch at a time. wait returns once the standby has
+	// Ship is called for one batch at a time, and must retain it. wait returns once the standby has
 	// flushed it, or can no longer be promoted; an error stops the volume.
 	Ship(batch *record.ShippedBatch) (wait func() error)
 	// AcceptsEarlyParts reports whether ShipEarly may be called. Once it is true, it stays so.

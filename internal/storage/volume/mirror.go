@@ -1,7 +1,6 @@
 package volume
 
 import (
-	"bytes"
 	"fmt"
 	"math"
 	"path/filepath"
@@ -123,7 +122,6 @@ func (v *Volume) shipEarly(part wal.Batch) {
 }
 
 func (v *Volume) makeShippedBatch(batch wal.Batch) *record.ShippedBatch {
-	batch.Payload = bytes.Clone(batch.Payload)
 	return &record.ShippedBatch{Batch: batch, ConfirmedPosition: v.log.GetDurablePosition()}
 }
 

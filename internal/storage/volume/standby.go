@@ -22,6 +22,7 @@ import (
 	"nelmark.example/nelfs/internal/storage/recovery"
 	"nelmark.example/nelfs/internal/storage/treecopy"
 	"nelmark.example/nelfs/internal/storage/wal"
+	"nelmark.example/nelfs/internal/sys/bufferpool"
 	"nelmark.example/nelfs/internal/sys/mounttable"
 	"nelmark.example/nelfs/internal/wire/codec"
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -153,7 +154,9 @@ func (s *Standby) Receive(ctx context.Context, batch *record.ShippedBatch, flush
 	if err := s.backlog.Acquire(ctx, cost); err != nil {
 		return err
 	}
-	data := codec.Append(nil, &record.Record{Shipped: batch})
+	buffer := bufferpool.Get(len(batch.Payload) + record.MaxOutcomeSize)
+	defer buffer.Release()
+	data := codec.Append(buffer.Data, &record.Record{Shipped: batch})
 	reservation, err := v.log.Reserve(len(data), 1)
 	if err != nil {
 		s.backlog.Release(cost)

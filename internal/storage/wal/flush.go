@@ -92,11 +92,11 @@ func (l *Log) runFlushLocked() {
 	}
 	batch, start, unshipped := l.batch, l.batchStart, l.getUnshippedLocked()
 	flush.end, flush.startTime = l.getEndLocked(), metrics.ReadClock()
-	l.flushing, l.batchStart, l.batch, l.spare, l.shippedSize = true, flush.end, l.spare, nil, 0
+	l.flushing, l.batchStart, l.batch, l.buffer, l.shippedSize = true, flush.end, nil, nil, 0
 	l.mutex.Unlock()
 	waitForMirror, err := l.writeBatch(batch, start, unshipped)
+	unshipped.Release()
 	l.mutex.Lock()
-	l.recycleBufferLocked(batch)
 	l.flushing = false
 	if l.changed.Broadcast(); err == nil && waitForMirror != nil {
 		l.mutex.Unlock()
@@ -122,18 +122,10 @@ func (l *Log) getFlushAgeLocked() time.Duration {
 	return metrics.ReadClock() - l.flushes[0].startTime
 }
 
-func (l *Log) recycleBufferLocked(batch []byte) {
-	if cap(batch) <= maxSpareSize {
-		l.spare = batch[:0]
-	} else {
-		largeBuffers.Put(new(batch))
-	}
-}
-
 // getUnshippedLocked returns the records of batch that MirrorEarly has not got. It requires that batch is not empty.
 func (l *Log) getUnshippedLocked() Batch {
 	offset := headerSize + l.shippedSize
-	return Batch{Start: l.batchStart + uint64(offset), End: l.getEndLocked(), Payload: l.batch[offset:]}
+	return Batch{Start: l.batchStart + uint64(offset), End: l.getEndLocked(), Payload: l.batch[offset:], buffer: l.buffer}
 }
 
 func (l *Log) writeBatch(batch []byte, start Position, unshipped Batch) (waitForMirror func() error, _ error) {

@@ -9,29 +9,13 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"nelmark.example/nelfs/internal/sys/bufferpool"
 	"nelmark.example/nelfs/internal/sys/spin"
 	"nelmark.example/nelfs/internal/wire/metrics"
 )
 
 // MaxRecordSize is the size limit of one record.
 const MaxRecordSize = 2 << 20
-
-// maxSpareSize limits the memory that a burst of appends leaves allocated.
-const maxSpareSize = 2 << 20
-
-// largeBuffers has the *[]byte of larger batches, until a garbage collection. Growing
-// a new buffer for each of them would copy it several times, under the log's mutex.
-var largeBuffers = sync.Pool{New: func() any { return new([]byte) }}
-
-// growBuffer returns a copy of batch whose capacity is at least size.
-func growBuffer(batch []byte, size int) []byte {
-	if 2*size > maxSpareSize {
-		if pooled := *largeBuffers.Get().(*[]byte); cap(pooled) >= size {
-			return append(pooled[:0], batch...)
-		}
-	}
-	return append(make([]byte, 0, 2*size), batch...)
-}
 
 // ErrClosed is the result of calls on a closed log.
 var ErrClosed = errors.New("log is closed")
@@ -57,7 +41,7 @@ type Options struct {
 	// of reservations. It runs under the log's mutex: it must be brief, and must not use the log.
 	OnReleaseWait func()
 	// Mirror, if set, gets each batch before it is written, without the records that MirrorEarly got. The
-	// payload may be empty, and is valid only during the call. The batch counts as durable once
+	// payload may be empty, and is valid only during the call, or from Retain to Release. The batch counts as durable once
 	// wait, which runs after the write and may be nil, has returned, and all earlier batches are
 	// durable. Later batches are written meanwhile. An error is a failed flush.
 	Mirror func(Batch) (wait func() error)
@@ -90,9 +74,9 @@ type Log struct {
 	// blocks are for the parity block or the end marker.
 	head         Position // Start of the newest durable checkpoint
 	batchStart   Position
-	batch        []byte // empty, or room for a header and the unwritten records
-	shippedSize  int    // the bytes of records in batch that MirrorEarly has got
-	spare        []byte // the previous batch's buffer
+	batch        []byte             // empty, or room for a header and the unwritten records
+	shippedSize  int                // the bytes of records in batch that MirrorEarly has got
+	buffer       *bufferpool.Buffer // of batch, unless that is empty
 	reservedSize uint64
 	pins         list.List      // of *Reservation, by ascending position
 	waiters      []*Reservation // in order of arrival
@@ -223,7 +207,10 @@ func (r *Reservation) AppendWith(record []byte, onAppend func(Position)) Positio
 
 	offset := max(len(l.batch), headerSize)
 	if size := offset + lengthSize + len(record); size > cap(l.batch) {
-		l.batch = growBuffer(l.batch, size)
+		grown := bufferpool.Get(size)
+		l.batch = append(grown.Data, l.batch...)
+		l.buffer.Release()
+		l.buffer = grown
 	}
 	l.batch = append(binary.LittleEndian.AppendUint32(l.batch[:offset], uint32(len(record))), record...)
 	position := l.batchStart + uint64(offset)

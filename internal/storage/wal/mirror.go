@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"time"
+
+	"nelmark.example/nelfs/internal/sys/bufferpool"
 )
 
 // ErrPauseTimeout is the result of a Pause that some reservation outlasted.
@@ -14,7 +16,15 @@ type Batch struct {
 	Start   Position // of the first record
 	End     Position // above all of its records, and at most the position of the next
 	Payload []byte
+
+	buffer *bufferpool.Buffer // that has Payload, or nil
 }
+
+// Retain keeps the Payload of b, and of its suffixes and prefixes, valid until Release.
+func (b Batch) Retain() { b.buffer.Retain() }
+
+// Release ends one Retain.
+func (b Batch) Release() { b.buffer.Release() }
 
 // ForEachRecord calls visit for the records in order, until it fails.
 func (b Batch) ForEachRecord(visit func(position Position, record []byte) error) error {
@@ -28,7 +38,7 @@ func (b Batch) ForEachRecord(visit func(position Position, record []byte) error)
 // GetSuffix returns the records from position on, which must not be inside a record.
 func (b Batch) GetSuffix(position Position) Batch {
 	start := max(position, b.Start)
-	return Batch{Start: start, End: b.End, Payload: b.Payload[min(start-b.Start, uint64(len(b.Payload))):]}
+	return Batch{Start: start, End: b.End, Payload: b.Payload[min(start-b.Start, uint64(len(b.Payload))):], buffer: b.buffer}
 }
 
 // GetPrefix returns the first records: at least one if there is any, and no more than fit in size bytes.
@@ -37,7 +47,7 @@ func (b Batch) GetPrefix(size int) Batch {
 	for len(b.Payload) > size && length+lengthSize <= len(b.Payload) {
 		end := length + lengthSize + int(binary.LittleEndian.Uint32(b.Payload[length:]))
 		if end > size && length > 0 {
-			return Batch{Start: b.Start, End: b.Start + uint64(length), Payload: b.Payload[:length]}
+			return Batch{Start: b.Start, End: b.Start + uint64(length), Payload: b.Payload[:length], buffer: b.buffer}
 		}
 		length = end
 	}
@@ -62,8 +72,10 @@ func (l *Log) ShipEarly(position Position) error {
 	part := l.getUnshippedLocked() // later appends do not change its bytes
 	part.End = part.Start + uint64(len(part.Payload))
 	l.flushing, l.shippedSize = true, l.shippedSize+len(part.Payload)
+	part.Retain() // an append may move the batch
 	l.mutex.Unlock()
 	l.options.MirrorEarly(part)
+	part.Release()
 	l.mutex.Lock()
 	l.flushing = false
 	l.changed.Broadcast()

@@ -1,0 +1,54 @@
+// Package bufferpool reuses byte buffers of any size, which several users may share. The first write to new
+// memory takes a page fault, which in a virtual machine can cost a hundred times as much as the copy.
+package bufferpool
+
+import (
+	"math/bits"
+	"sync"
+	"sync/atomic"
+)
+
+const minSizeBits = 12
+
+// pools has, at each index, the buffers of 1<<index bytes, until a garbage collection.
+var pools [bits.UintSize]sync.Pool
+
+// Buffer is reused once each Get and Retain has had its Release. One that is never released is collected.
+type Buffer struct {
+	Data           []byte // at first empty; its capacity is constant
+	referenceCount atomic.Int32
+}
+
+func getPoolIndex(size int) int { return max(bits.Len(uint(max(size, 1)-1)), minSizeBits) }
+
+// Get returns a Buffer with room for at least size bytes.
+func Get(size int) *Buffer {
+	index := getPoolIndex(size)
+	b, isPooled := pools[index].Get().(*Buffer)
+	if !isPooled {
+		b = &Buffer{Data: make([]byte, 0, 1<<index)}
+	}
+	b.referenceCount.Store(1)
+	return b
+}
+
+// Retain adds a user. Like Release, it does nothing if b is nil.
+func (b *Buffer) Retain() {
+	if b != nil {
+		b.referenceCount.Add(1)
+	}
+}
+
+// Release ends one use of b.
+func (b *Buffer) Release() {
+	if b == nil {
+		return
+	}
+	switch count := b.referenceCount.Add(-1); {
+	case count == 0:
+		b.Data = b.Data[:0]
+		pools[getPoolIndex(cap(b.Data))].Put(b)
+	case count < 0:
+		panic("bufferpool: Release of a Buffer without a user")
+	}
+}
