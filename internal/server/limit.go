@@ -1,6 +1,7 @@
 package server
 
 import (
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -13,11 +14,23 @@ const descriptorReserve = 8192
 // limitLogInterval is the least time between two log lines about the connection limit.
 const limitLogInterval = time.Minute
 
-func readConnectionLimit() int64 {
+// readDescriptorLimit returns the process's limit, and the reserve within it.
+func readDescriptorLimit() (total, reserve int64) {
 	var limit unix.Rlimit
 	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) // fails only for an invalid resource
-	return int64(limit.Cur - min(descriptorReserve, limit.Cur/2))
+	return int64(limit.Cur), int64(min(descriptorReserve, limit.Cur/2))
 }
+
+func readConnectionLimit() int64 {
+	total, reserve := readDescriptorLimit()
+	return total - reserve
+}
+
+// getWaitingDescriptorLimit returns the part of the reserve for the mutations of all volumes that wait for a standby without a token.
+var getWaitingDescriptorLimit = sync.OnceValue(func() int64 {
+	_, reserve := readDescriptorLimit()
+	return reserve / 2
+})
 
 // waitForConnectionSlot leaves new connections in the kernel's accept queue while
 // they would take descriptors that calls need. nextLog belongs to the caller's loop.

@@ -65,12 +65,13 @@ type Server struct {
 	ctx      context.Context  // ends at Close, or once every owned volume has stopped
 	cancel   context.CancelCauseFunc
 
-	acceptCount     atomic.Uint64
-	socketCount     atomic.Int64 // running calls of serveTLS
-	loops           *eventloop.Group
-	streamExecutors sync.Pool     // see tryAnswerOnStream
-	requestCount    atomic.Uint64 // that the loops have received; see TuneRuntime
-	secondaries     secondaryBudget
+	acceptCount            atomic.Uint64
+	socketCount            atomic.Int64 // running calls of serveTLS
+	waitingDescriptorCount atomic.Int64 // see task.exchangeToken
+	loops                  *eventloop.Group
+	streamExecutors        sync.Pool     // see tryAnswerOnStream
+	requestCount           atomic.Uint64 // that the loops have received; see TuneRuntime
+	secondaries            secondaryBudget
 
 	// mu guards volumes and findRights, and orders each WaitGroup's Add before its Wait.
 	mu          sync.Mutex

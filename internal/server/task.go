@@ -30,11 +30,12 @@ type task struct {
 	searchedDirectory protocol.FileID // for the call
 	size              int             // in a backlog
 
-	queue        *callQueue
-	ticket       ticket
-	hasLeftQueue bool
-	isBulk       bool  // it has a bulk token
-	detachedSize int64 // not zero once the call has given up its call token
+	queue           *callQueue
+	ticket          ticket
+	hasLeftQueue    bool
+	isBulk          bool  // it has a bulk token
+	descriptorCount int64 // its share of Server.waitingDescriptorCount
+	detachedSize    int64 // not zero once the call has given up its call token
 }
 
 // isTask reports whether an authentic request for op becomes a task.
@@ -125,7 +126,9 @@ func (t *task) executeWithLocks() {
 	c, call := t.connection, t.call
 	call.BeforeClientWait, call.BeforeLogWait, call.Detacher = t.prepareToWait, t.releaseToken, t
 	if call.Request.Op.IsMutation() {
+		call.BeforeStandbyWait = t.exchangeToken
 		_ = c.volume.Mutate(call) // an error has stopped the volume, which suppresses the reply
+		c.server.waitingDescriptorCount.Add(-t.descriptorCount)
 	} else {
 		c.volume.Read(call)
 	}
@@ -144,6 +147,18 @@ func (t *task) releaseToken() {
 		t.queue.leave(&t.ticket)
 		t.hasLeftQueue = true
 	}
+}
+
+// exchangeToken gives up the token for a share of the descriptors, if enough are left. With only its
+// tokens, a volume completes maxMutationCount mutations for each round trip to its standby.
+func (t *task) exchangeToken(descriptorCount int) {
+	server, count := t.connection.server, int64(descriptorCount)
+	if server.waitingDescriptorCount.Add(count) > getWaitingDescriptorLimit() {
+		server.waitingDescriptorCount.Add(-count)
+		return
+	}
+	t.descriptorCount = count
+	t.releaseToken()
 }
 
 func (t *task) releaseBulkToken() {

@@ -10,6 +10,8 @@ import (
 var mirrorBugs = []injectedBug{
 	{"standby acknowledges before its flush", "if flushes {", "if false {"},
 	{"standby acknowledges overlapping batches before their flush", "r.standby.Flush()", "error(nil)"},
+	{"standby applies conflicting changes in parallel", "!isGrouped || !f.group.accepts(&change)", "!isGrouped"},
+	{"marker precedes a group", "err := f.group.runInParallel(", "_ = f.advanceMarker(f.group.markerPosition)\nerr := f.group.runInParallel("},
 	{"primary does not wait for the standby", "a.unlockAndWait(&a.flushed, isFlushed)", "_ = isFlushed\na.unlockAndWait(&a.flushed, nil)"},
 	{"standby applies every change before its flush", "!hasDurableIntent || !f.finished[0].followsFromIntent()", "!hasDurableIntent && false"},
 	{"promotion completes intents that are not durable", "f.replica.Log.Flush(math.MaxUint64)", "f.replica.Log.Flush(0)"},

@@ -1,6 +1,7 @@
 package crash
 
 import (
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -16,7 +17,8 @@ import (
 // These tests block one flush, and check which calls proceed and which wait.
 
 const (
-	progressTimeout = time.Minute
+	progressTimeout    = time.Minute
+	moreThanTokenCount = 520 // of a volume's mutations
 	// replyCheckTime is how long a test waits for a reply that must not come.
 	replyCheckTime = 100 * time.Millisecond
 )
@@ -42,7 +44,6 @@ func requireNoReply(t *testing.T, results ...<-chan *protocol.Reply) {
 // The appends outnumber the volume's admission tokens, and follow readers of the same file.
 func TestDeferredAppendsRunWhileEarlierCallsWaitForTheFlush(t *testing.T) {
 	t.Parallel()
-	const laterAppendCount = 520
 	m := machine.New(t, "ext4")
 	m.Initialize()
 	var gates stepGates
@@ -54,7 +55,7 @@ func TestDeferredAppendsRunWhileEarlierCallsWaitForTheFlush(t *testing.T) {
 		return gates.intercept(step)
 	})
 	require.NoError(t, m.Start())
-	appenders := openSharedLog(m, 2+laterAppendCount)[1:]
+	appenders := openSharedLog(m, 2+moreThanTokenCount)[1:]
 	readers := []*machine.Client{m.NewClient("lookup"), m.NewClient("rmdir"), m.NewClient("read")}
 	log := openExisting(readers[2], "log")
 	readers[2].MustCall(&protocol.Request{Op: protocol.OpRelease, Holds: []protocol.Hold{{File: log.Node.ID, Kind: protocol.HoldRead, Count: 1}}})
@@ -117,4 +118,30 @@ func TestStandbyFlushesOverlappingBatchesBeforeTheirReplies(t *testing.T) {
 		requireNoReply(t, second)
 	}()
 	require.Zero(t, (<-second).Errno)
+}
+
+func TestMutationsThatWaitForTheStandbyLeaveTheirTokens(t *testing.T) {
+	t.Parallel()
+	var gates stepGates
+	p := startInSyncPair(t, "ext4", func(p *pair) { p.Standby.InterceptSteps(gates.intercept) })
+	clients := make([]*machine.Client, 1+moreThanTokenCount)
+	for index := range clients {
+		clients[index] = p.Primary.NewClient(fmt.Sprint(index))
+	}
+	isFlushing, continueFlush := gates.addGate("sync log")
+	var results []<-chan *protocol.Reply
+	for index, client := range clients[1:] {
+		create := machine.NewRequest(protocol.OpCreate, fmt.Sprint(index))
+		create.OpenFlags = unix.O_WRONLY | unix.O_CREAT
+		results = append(results, startCall(t, client, client.Number(create, 0)))
+	}
+	<-isFlushing
+	func() {
+		defer continueFlush(nil)
+		requireNoReply(t, results...)
+		require.Equal(t, unix.ENOENT, clients[0].Call(machine.NewRequest(protocol.OpUnlink, "absent")).Errno)
+	}()
+	for _, result := range results {
+		require.Zero(t, (<-result).Errno)
+	}
 }

@@ -40,6 +40,9 @@ func (c *Committer) commitIntent(p *plan) (none session.Result, err error) {
 		}
 	}
 	if mode.flushesIntentFirst() {
+		if p.call.BeforeStandbyWait != nil && c.Link.Mirror.Load() != nil {
+			p.call.BeforeStandbyWait(len(p.FileSet) + 1) // one for a new file, or for the execution
+		}
 		if err := c.Log.Flush(position); err != nil {
 			return none, err
 		}

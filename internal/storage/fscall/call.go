@@ -47,9 +47,11 @@ type Call struct {
 	BeforeClientWait func()
 	// BeforeLogWait, unless it is nil, runs once the call has no lock or descriptor left, and may still wait for the log or the standby.
 	BeforeLogWait func()
-	Detacher      Detacher // nil if the call has no connection
-	ClientWait    ClientWait
-	detach        detachState
+	// BeforeStandbyWait, unless it is nil, runs before the call waits for the standby with its locks and descriptorCount descriptors.
+	BeforeStandbyWait func(descriptorCount int)
+	Detacher          Detacher // nil if the call has no connection
+	ClientWait        ClientWait
+	detach            detachState
 
 	// While DelaysFlushes is true, the call sees writes that are not durable, and adds their log positions
 	// to SeenPositions. visibility.View.FlushSeenWrites must then precede its reply, and any change.

@@ -189,14 +189,14 @@ func (b ReceivedBatch) visitRecords(visit func(ownPosition, primaryPosition wal.
 	})
 }
 
-// ApplyBatches applies the records of batches, which are appended to the standby's log. It flushes that log if a change needs it.
+// ApplyBatches applies the records of one or more batches, which are appended to the standby's log. It flushes that log if a change needs it.
 func (f *Follower) ApplyBatches(batches []ReceivedBatch) (err error) {
 	for _, batch := range batches {
 		f.AppliedPosition = batch.Position
 		err = batch.visitRecords(func(position, primaryPosition wal.Position, next *record.Record) error {
 			return f.applyRecord(batch, position, primaryPosition, next)
 		})
-		if f.ReceivedPosition, f.ConfirmedPosition = batch.End, batch.ConfirmedPosition; err != nil {
+		if f.ReceivedPosition = batch.End; err != nil {
 			break
 		}
 	}
@@ -205,8 +205,10 @@ func (f *Follower) ApplyBatches(batches []ReceivedBatch) (err error) {
 	}
 	if err != nil { // with the outcome, the next start repeats the failure, and so knows that this replica cannot take over
 		_ = f.replica.Log.Flush(math.MaxUint64) // its failure is reported by the log
+		return err
 	}
-	return err
+	f.ConfirmedPosition = batches[len(batches)-1].ConfirmedPosition // only now does the tree have all that precedes it
+	return nil
 }
 
 // applyRecord applies next, or adds its change to the group.
