@@ -73,4 +73,4 @@ A standby that failed to apply an early part stopped before its log had the outc
 ## Not measured
 
 The publish phase of `nelfs bench farm`, on real mounts or a real network. [farm.md](farm.md) found three causes there. Early parts remove the second, the
-flush of the outcome. Batches still do not overlap, and a reader of a shared file still flushes the log with the inode locked.
+flush of the outcome. [publish.md](publish.md) has the other two.

@@ -96,7 +96,7 @@ The standby's side is in [log-stream.md](log-stream.md).
 Every write of the log first syncs the files with unlogged payloads, of which 48 MiB could be waiting. In the prototype, a `chmod` beside one
 sequential writer took 3,244 µs, and 401 µs with that sync moved out of the log write, which cost the writer 21%.
 
-**That move is not built.** The payloads are only bounded, to 8 MiB on a volume. The method is as above, with a simulated disk of 200 MiB/s for the first four rows.
+That move came later ([unlogged-payloads.md](unlogged-payloads.md)). At first the payloads were only bounded, to 8 MiB on a volume. The method is as above, with a simulated disk of 200 MiB/s for the first four rows.
 
 | | Before | With the limit |
 |---|--:|--:|

@@ -1,0 +1,45 @@
+# Hot files and directories
+
+In 06d6d31 most calls on one file held its lock across their flush, so it took one call for each flush. 1,000 lockers took 420 shared locks a second, against 5,800 with
+a file each. [recovery.md](../docs/design/recovery.md#hot-files) describes the result.
+
+## Shared locks
+
+A change is applied before its flush. A later grant follows it in the log. A failed attempt or a test logs nothing, but has seen the change, and after a crash a third client
+could take the lock first. So those flush the file's latest change too. A failed `flock` used to log an unlock if its client held any lock, and now only if its owner holds this one.
+
+## The handover of an exclusive lock
+
+It took the unlock's flush, a round trip to the woken waiter, and the grant's flush.
+
+| Option | Verdict |
+|---|---|
+| The unlock logs a tentative grant | After a crash nobody knows whether the waiter was told, or had been interrupted |
+| A wait has a slot, and is the request | A new call, and a mount has more waiters than slots |
+| The unlock delays its flush until the woken waiter asks | One flush, but the round trip stays |
+| **Wake the next waiter one handover early, and park its request** | Chosen. One flush and no round trip, through the waiter's own slot, with mounts of 06d6d31 too |
+
+A parked request cannot be interrupted, so it waits for at most 20 ms. A holder that takes longer costs its successor one more attempt, and not its rank. The successor is
+not in the deadlock graph meanwhile. So only a waiter that has just lost to another is woken early, which the kernel would have woken too.
+
+## Listings
+
+A change holds its directory's `Parent` lock across the flush, and a listing excluded that. It needs to exclude only the system call, since the intent is durable by then. A
+second lock now covers that part. A `mkdir` runs before its flush, and so keeps that lock until then.
+
+## Appends beside idle readers
+
+Not changed. `FIONREAD`, `sendfile` and `copy_file_range` use the kernel's size without a request, so a mount cannot tell when its reader next uses the file. A recall that is
+sent only once would let those end early ([shared-log.md](shared-log.md)). While every answer is exact, an append waits for one round trip to each reader's mount, in parallel.
+
+## Why `fstat` is slow in `git clone`
+
+git calls `fstat` between its `write` and its `close`, for the index. No reply shows a write that is not durable, so that `fstat` waits for the flush that the `close` would have
+made. gcc calls it on files that it only reads. Nothing is lost, and so nothing was changed. Medians of 300 files, in µs, on a busy machine:
+
+| After a `write` | `fstat` | `close` | Sum |
+|---|--:|--:|--:|
+| Without `fstat` | | 427 | 427 |
+| With it | 443 | 51 | 494 |
+
+A second `fstat` took 162 µs.
