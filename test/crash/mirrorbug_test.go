@@ -14,7 +14,7 @@ var mirrorBugs = []injectedBug{
 	{"marker precedes a group", "err := f.group.runInParallel(", "_ = f.advanceMarker(f.group.markerPosition)\nerr := f.group.runInParallel("},
 	{"primary does not wait for the standby", "a.unlockAndWait(&a.flushed, isFlushed)", "_ = isFlushed\na.unlockAndWait(&a.flushed, nil)"},
 	{"standby applies every change before its flush", "!hasDurableIntent || !f.finished[0].followsFromIntent()", "!hasDurableIntent && false"},
-	{"promotion completes intents that are not durable", "f.replica.Log.Flush(math.MaxUint64)", "f.replica.Log.Flush(0)"},
+	{"promotion completes intents that are not durable", "err := f.replica.Log.Flush(math.MaxUint64)", "err := f.replica.Log.Flush(0)"},
 	{"standby keeps no alias notes", "return f.notes.add(own)", "return nil"},
 	{"standby's checkpoint omits unfinished intents", "state.unfinished = append(state.unfinished, record.Record{ID: change.id, Intent: change.intent})", ""},
 	{"standby trusts the data that survived", "f.contents.add(change)", ""},

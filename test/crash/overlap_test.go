@@ -34,6 +34,15 @@ func startCall(t *testing.T, client *machine.Client, request *protocol.Request) 
 	return result
 }
 
+func isClosed(signal <-chan struct{}) bool {
+	select {
+	case <-signal:
+		return true
+	default:
+		return false
+	}
+}
+
 func requireNoReply(t *testing.T, results ...<-chan *protocol.Reply) {
 	time.Sleep(replyCheckTime)
 	for index, result := range results {
@@ -108,13 +117,9 @@ func TestStandbyFlushesOverlappingBatchesBeforeTheirReplies(t *testing.T) {
 	isFlushingSecond, continueSecond := standbyGates.addGate("sync log")
 	continueFirst(nil)
 	require.Zero(t, (<-first).Errno)
-	select {
-	case <-isFlushingSecond:
-	case <-second:
-		require.Fail(t, "the second lock was granted before the standby's flush")
-	}
 	func() {
 		defer continueSecond(nil)
+		require.Eventually(t, func() bool { return len(second) > 0 || isClosed(isFlushingSecond) }, progressTimeout, time.Millisecond)
 		requireNoReply(t, second)
 	}()
 	require.Zero(t, (<-second).Errno)

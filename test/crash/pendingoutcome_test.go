@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -247,26 +248,53 @@ func TestDeferredPayloadPrecedesTheCheckpointWithItsReply(t *testing.T) {
 	m.Initialize()
 	injector := newInjector(t, m, keepUnsynced, newRandom(t))
 	r := startPendingRun(t, m)
-	flushLog := func() (position uint64, _ error) {
-		reply, err := r.other.Send(*r.other.Number(r.newOtherLock(), 0))
-		if err != nil {
-			return 0, err
-		}
-		return reply.Position, nil
+	// A blocked call delays the checkpoint until the write has been executed.
+	var gates stepGates
+	isBlocked, continueCall := gates.addGate("intent-logged")
+	injector.setTrigger(func(step machine.Step) bool {
+		return gates.intercept(step) != nil || strings.HasPrefix(step.Name, "sync checkpoint")
+	})
+	blocker := m.NewClient("blocker")
+	go func() { _, _ = blocker.Send(*blocker.Number(machine.NewRequest(protocol.OpUnlink, "small"), 0)) }()
+	<-isBlocked
+	for m.GetVolume().ReadStatistics().Log.UsedSize <= uint64(m.Options.LogSize/2) {
+		r.other.MustCall(r.newOtherLock())
 	}
-	// The checkpoint is due once half of the log precedes the write, which pins the rest.
-	for position, err := flushLog(); position < uint64(m.Options.LogSize/2-4096); position, err = flushLog() {
-		require.NoError(t, err)
-	}
-	injector.setTrigger(func(step machine.Step) bool { return strings.HasPrefix(step.Name, "sync checkpoint") })
-	write := r.writer.Number(r.appendLarge(largeSize), 0)
-	for _, err := r.writer.Send(*write); err == nil; {
-		_, err = flushLog()
-	}
+	write := r.appendLarge(largeSize)
+	r.writer.MustCall(write)
+	continueCall(nil)
+	require.Eventually(t, injector.isCrashed.Load, progressTimeout, time.Millisecond)
 	injector.finishCrash()
 	require.NoError(t, m.Start())
 	require.NoError(t, r.writer.replayWrites())
 	_, err := r.writer.sendRequest(*write)
 	require.NoError(t, err)
+	r.requireContent(t, "large", r.expectedLarge, "")
+}
+
+// All replays of a session have one request ID. The log is flushed after two of them, and the power fails again.
+func TestDeferredPayloadsSurviveACrashDuringTheirReplay(t *testing.T) {
+	t.Parallel()
+	m := machine.New(t, "ext4")
+	m.Initialize()
+	r := startPendingRun(t, m)
+	for range 2 {
+		_, err := r.writer.sendRequest(*r.writer.Number(r.appendLarge(largeSize), 0))
+		require.NoError(t, err)
+	}
+	witness := r.writer.GetWitness()
+	m.CutPower()
+	require.NoError(t, m.Start())
+	r.writer.Resume()
+	r.other.Resume()
+	require.Len(t, r.writer.retained, 2)
+	for _, write := range r.writer.retained {
+		r.writer.MustCall(&write.replay)
+	}
+	r.other.MustCall(r.newOtherLock())
+	m.CutPower()
+	require.NoError(t, m.Start())
+	r.writer.SetWitness(witness)
+	require.NoError(t, r.writer.replayWrites())
 	r.requireContent(t, "large", r.expectedLarge, "")
 }
