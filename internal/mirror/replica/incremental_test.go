@@ -229,27 +229,30 @@ func (p *journaledPair) interruptCatchUp(load *restartableLoad) {
 }
 
 func TestIncrementalCatchUpAfterRandomChanges(t *testing.T) {
-	runOnJournaledPairs(t, func(t *testing.T, p *journaledPair) {
-		load := &restartableLoad{begin: func() *workload { return startWorkload(t, p.volume) }}
-		for range *absenceRoundCount {
-			for name, runAbsence := range absences {
-				isInterrupted, isLoaded := rand.N(2) == 0, rand.N(2) == 0
-				t.Logf("%s, isInterrupted=%v, isLoaded=%v", name, isInterrupted, isLoaded)
-				load.start()
-				if runAbsence(p, load); !isLoaded {
-					load.stop()
-				}
-				if isInterrupted {
-					p.interruptCatchUp(load)
-				}
-				p.returnStandby()
-				p.requireCatchUp(true)
-				load.stop()
-				p.waitUntil("the orphans are freed", func() bool { return p.disks[0].CountOrphans() == p.disks[1].CountOrphans() })
-				require.Empty(t, p.verify().Differences)
-			}
+	t.Parallel()
+	for range *absenceRoundCount { // each has new disks, which the calls would fill in time
+		t.Run("round", func(t *testing.T) { runOnJournaledPairs(t, runAbsencesUnderLoad) })
+	}
+}
+
+func runAbsencesUnderLoad(t *testing.T, p *journaledPair) {
+	load := &restartableLoad{begin: func() *workload { return startWorkload(t, p.volume) }}
+	for name, runAbsence := range absences {
+		isInterrupted, isLoaded := rand.N(2) == 0, rand.N(2) == 0
+		t.Logf("%s, isInterrupted=%v, isLoaded=%v", name, isInterrupted, isLoaded)
+		load.start()
+		if runAbsence(p, load); !isLoaded {
+			load.stop()
 		}
-	})
+		if isInterrupted {
+			p.interruptCatchUp(load)
+		}
+		p.returnStandby()
+		p.requireCatchUp(true)
+		load.stop()
+		p.waitUntil("the orphans are freed", func() bool { return p.disks[0].CountOrphans() == p.disks[1].CountOrphans() })
+		require.Empty(t, p.verify().Differences)
+	}
 }
 
 // startAppends appends single bytes to the large file until it is stopped.
@@ -473,4 +476,26 @@ func TestInterruptedCatchUpCompletesTheFilesThatItHasCreated(t *testing.T) {
 	p.returnStandby()
 	p.requireCatchUp(true)
 	require.Empty(t, p.verify().Differences)
+}
+
+func TestJournalOutlastsAFullDisk(t *testing.T) {
+	t.Parallel()
+	p := newJournaledPair(t, "xfs")
+	p.stopStandby()
+	c, disk := newCaller(t, p.volume, "caller"), p.disks[0]
+	c.create("before the disk is full")
+	journal, journalPath := p.volume.GetJournal(), filepath.Join(disk.Options.StateDirectory, backing.ChangeJournalName)
+	require.NoError(t, journal.Save())
+	// The next append gives ENOSPC.
+	require.NoError(t, errors.Join(os.Symlink("/dev/full", journalPath+".link"), os.Rename(journalPath+".link", journalPath)))
+	c.create("after the disk is full")
+	require.NoError(t, journal.Save())
+	require.True(t, journal.HasBaseline())
+
+	c.create("after the disk has room")
+	require.NoError(t, p.volume.EndSession(c.connection.Session))
+	p.restartPrimary(p.stopPrimary)
+	p.returnStandby()
+	p.requireCatchUp(true)
+	p.requireIdentical()
 }

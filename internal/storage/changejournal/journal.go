@@ -10,6 +10,7 @@
 package changejournal
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"math"
@@ -84,8 +85,9 @@ type Journal struct {
 	saveMu sync.Mutex // guards file and segments
 	file   journalFile
 	// segments are encoded. Those from savedCount on are not in the file yet.
-	segments   []segment
-	savedCount int
+	segments     []segment
+	savedCount   int
+	isUnwritable bool // the last Save has removed the file instead
 
 	mu           sync.Mutex
 	periods      []period // only the last may be unestablished; there is none while the journal is discarded
@@ -93,7 +95,7 @@ type Journal struct {
 	recent       []segment
 	isLastOpen   bool     // the last of recent takes more changes
 	epochNonce   uint64   // of the log that the positions of new changes refer to
-	saved, peer  Baseline // the latest that each replica has stored
+	saved, peer  Baseline // the latest that each replica has stored, or it has no file
 	watchState
 }
 
@@ -277,7 +279,8 @@ func (j *Journal) EndCopy() {
 	j.isCopying = false
 }
 
-// Save makes the journal durable. If it cannot, it discards the journal, and returns an error only if the file remains.
+// Save makes the journal durable. If it cannot, as on a full disk, it removes the file, and keeps the journal in
+// memory for the next Save. It returns an error only if an outdated file remains.
 func (j *Journal) Save() error { return j.save(true) }
 
 // save takes whether the replica goes on changing its tree.
@@ -304,19 +307,25 @@ func (j *Journal) save(isRunning bool) error {
 	}
 	j.mu.Unlock()
 
-	size, err := j.pruneSegments(&oldest), error(nil)
+	size := j.pruneSegments(&oldest)
 	if size > j.options.MaxSize {
-		err = fmt.Errorf("its journal of changes has exceeded %d bytes", j.options.MaxSize)
-	} else if len(header.periods) > 0 {
-		err = j.file.write(&header, j.segments, j.savedCount, size)
+		j.Discard(fmt.Errorf("its journal of changes has exceeded %d bytes", j.options.MaxSize))
+		j.segments, header.periods = nil, nil
 	}
-	if err != nil {
-		j.Discard(err)
-		j.segments = nil
-	}
-	if j.savedCount = len(j.segments); err != nil || len(header.periods) == 0 {
+	savedCount := j.savedCount
+	if j.savedCount = len(j.segments); len(header.periods) == 0 {
 		return j.file.remove()
 	}
+	writeErr := j.file.write(&header, j.segments, savedCount, size)
+	if writeErr != nil {
+		if err := j.file.remove(); err != nil {
+			return errors.Join(writeErr, err)
+		}
+		if !j.isUnwritable {
+			j.options.Logger.Warn("cannot store the journal of changes, so a catch-up after a restart would scan the tree", "error", writeErr, "remedy", "free space on the disk")
+		}
+	}
+	j.isUnwritable = writeErr != nil
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	if latest := header.periods[len(header.periods)-1]; j.findPeriodLocked(latest.Token) >= 0 {
