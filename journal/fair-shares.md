@@ -36,4 +36,6 @@ Tokens do not reach the disk's queue. With the fair queue alone, 64 threads of o
 - The rate counts only calls above 200 µs. Fast ones would hide the flood's loss, and an NVMe disk below that needs no limit.
 - There is no limit unless the process reads from a disk, so a server that lacks CPU time is left alone.
 - A limit under which nothing waits has measured the demand, and is lifted. It would otherwise hold back the next burst for 5 s.
+- The first version compared with the best single sample. One of 2,657 calls/s on a disk that gives 2,330 then kept the depth at 200. It now takes the median of three, and tries each halving twice.
+- Doubling first and halving last once left the disk at 40%, presumably because the rate rose during the search. The search now ends with the increase, in steps of a half: a doubling from 12 to 25 made the other user's miss take 15 ms.
 - A single disk with one read at a time still gives 2.8 times in the simulation, since the limit is at least 2.

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -62,7 +63,7 @@ func (r *depthRegulator) run() {
 	rate := r.measureRate(0)
 	_, depth := r.queue.getCounts()
 	for isNeeded := rate > 0 && depth >= minDepth; isNeeded; isNeeded = r.holdDepth(depth, rate) {
-		depth, rate = r.searchDepth(depth, rate)
+		depth, rate = r.searchDepth(depth)
 	}
 }
 
@@ -82,19 +83,36 @@ func (r *depthRegulator) holdDepth(depth int, rate float64) bool {
 	return userLimit != 0
 }
 
-// searchDepth doubles depth while that gains, and then halves it while that loses little. rate is that of depth.
-func (r *depthRegulator) searchDepth(depth int, rate float64) (_ int, bestRate float64) {
-	for bestRate = rate; depth < r.queue.capacity; depth *= 2 {
-		rate = r.measureRate(2 * depth)
-		hasGained := bestRate < minRateShare*rate
-		if bestRate = max(bestRate, rate); !hasGained {
-			break
+// searchDepth halves depth while that loses little, and then adds half of it while that gains. The
+// second part also corrects a first one during which the rate has risen by itself. No single sample ends either.
+func (r *depthRegulator) searchDepth(depth int) (_ int, rate float64) {
+	initialRate := r.measureMedianRate(depth)
+	for failureCount := 0; initialRate > 0 && depth/2 >= minDepth && failureCount < 2; {
+		if r.measureRate(depth/2) >= minRateShare*initialRate {
+			depth, failureCount = depth/2, 0
+		} else {
+			failureCount++
 		}
 	}
-	for depth/2 >= minDepth && r.measureRate(depth/2) >= minRateShare*bestRate {
-		depth /= 2
+	for rate = r.measureMedianRate(depth); depth*3/2 <= r.queue.capacity; depth = depth * 3 / 2 {
+		deeperRate := r.measureMedianRate(depth * 3 / 2)
+		if rate >= minRateShare*deeperRate {
+			break
+		}
+		rate = deeperRate
 	}
-	return depth, bestRate
+	return depth, rate
+}
+
+func (r *depthRegulator) measureMedianRate(userLimit int) float64 {
+	var rates [3]float64
+	for index := range rates {
+		if rates[index] = r.measureRate(userLimit); rates[index] == 0 {
+			return 0
+		}
+	}
+	slices.Sort(rates[:])
+	return rates[1]
 }
 
 // measureRate sets the limit, and returns the slow calls per second. It returns zero if those read little from a disk.

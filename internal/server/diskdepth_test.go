@@ -126,3 +126,17 @@ func TestLightLoadLeavesNoDepthLimitForABurst(t *testing.T) {
 		require.Greater(t, d.readCount.Load()-initialCount, int64(0.8*channelCount*float64(time.Second/simulatedReadTime)))
 	})
 }
+
+func TestBurstOfFastCallsDoesNotEndTheSearch(t *testing.T) {
+	const channelCount = 12
+	for burstTime := 70 * time.Millisecond; burstTime < time.Second; burstTime += 100 * time.Millisecond {
+		runWithSimulatedDisk(t, channelCount, func(ctx context.Context, d *simulatedDisk) {
+			d.startFlood(ctx, 8, 300)
+			time.Sleep(burstTime)
+			d.queue.regulator.slowCallCount.Add(minSampleCount)
+			time.Sleep(4 * time.Second)
+			_, runningCount := d.queue.getCounts()
+			require.LessOrEqual(t, runningCount, 2*channelCount, "burst at %v", burstTime)
+		})
+	}
+}
