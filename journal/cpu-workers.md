@@ -118,6 +118,15 @@ The prototype's pinned workers had lost there, so I expected to keep a switch to
 
 A yield does nothing between scheduling groups: that variant made 4.5 million.
 
+A signal to a reader costs more than the device's own wake-up. So a connection returns to its readers for a second when they serve three quarters of its requests. On the same guest, in three runs each:
+
+| ms for each interpreter | 06d6d31 | Workers | With that rule |
+|---|---|---|---|
+| 16 workers on two CPUs | 3,342, 3,801, 3,365 | 2,949, 3,303, 3,457 | 2,834, 2,924, 2,459 |
+| One, on a CPU that the mount may not use | 380, 517, 403 | 684, 763, 700 | 593, 665, 660 |
+
+The second case remains a loss: 06d6d31 had polling readers there.
+
 ### Variants that are not in the tree
 
 Milliseconds for each interpreter on the EPYC guest; medians of three runs through the mount, on 5 and on 29 CPUs.

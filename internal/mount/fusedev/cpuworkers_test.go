@@ -131,3 +131,23 @@ func TestAdoptionOfIOUringMountNamesTheRemedy(t *testing.T) {
 	_, _, err := Adopt(fuse.NewDefaultRawFileSystem(), Options{Mountpoint: "/mnt"}, &State{Capabilities: fuse.CAP_OVER_IO_URING}, -1)
 	require.ErrorContains(t, err, "/mnt uses FUSE over io_uring, which this version does not have; unmount it and mount it again")
 }
+
+func TestConnectionWithoutFreeWorkersIsLeftToItsReaders(t *testing.T) {
+	fs := mountWithCPUWorkers(t)
+	pinToCPU(listStartedWorkers()[0].cpu)
+	workers := processDispatcher.Load().workers[listStartedWorkers()[0].cpu]
+	fs.lookUpUntil(t, "the dispatcher has kept the connection", func() bool {
+		for _, w := range workers {
+			w.State.CompareAndSwap(annotation.WorkerSleeping, annotation.WorkerBusy)
+			w.State.CompareAndSwap(annotation.WorkerYielding, annotation.WorkerBusy)
+		}
+		return fs.connection.dispatch.backoffDeadline.Load() != 0
+	})
+	t.Cleanup(func() {
+		for _, w := range workers {
+			w.State.CompareAndSwap(annotation.WorkerBusy, annotation.WorkerSleeping)
+		}
+	})
+	fs.lookUpUntil(t, "the dispatcher has kept the connection", func() bool { return !fs.connection.dispatch.isActive() })
+	fs.lookUpUntil(t, "the backoff has not ended", fs.connection.dispatch.isActive)
+}

@@ -10,12 +10,16 @@ import (
 
 	"nelmark.example/nelfs/internal/mount/annotation"
 	"nelmark.example/nelfs/internal/sys/blocking"
+	"nelmark.example/nelfs/internal/sys/monotime"
 	"nelmark.example/nelfs/internal/sys/spin"
 )
 
 const (
 	// A connection is busy from minBusyCount requests within busyWindow, until a whole idleWindow has had fewer.
 	minBusyCount, busyWindow, idleWindow = 32, 20 * time.Millisecond, 100 * time.Millisecond
+	// The device wakes a reader more cheaply than a signal does. So a connection is left to its readers for readerBackoff
+	// once they have served three quarters of sampleCount requests: its callers are on other CPUs, or the workers are blocked.
+	sampleCount, readerBackoff = 1024, time.Second
 	// superviseInterval, doubled, bounds the wait of a request that has woken nobody, or whose worker cannot run.
 	superviseInterval = time.Millisecond
 	// overdueTime is how long a request may stay in a mailbox.
@@ -42,12 +46,14 @@ type dispatcher struct {
 // dispatchState is a connection's part of the dispatcher.
 type dispatchState struct {
 	readerRing atomic.Pointer[annotation.WakeupRing] // nil unless the dispatcher has the connection
-	// The readers count their requests from windowStart on. Concurrent updates may lose a count.
+	// The readers count their requests from windowStart on, or from startSample while the dispatcher has the connection.
+	// Concurrent updates may lose a count.
 	windowStart, windowCount atomic.Int64
+	backoffDeadline          atomic.Int64 // see readerBackoff
 
-	// Only the supervisor uses these.
-	observedCount, busyCount uint64 // Connection.receivedCount at its last check, and at busyTime
-	busyTime                 time.Duration
+	// Only addConnection and the supervisor use these.
+	observedCount, busyCount, sampleStartCount uint64 // Connection.receivedCount at its last check, at busyTime, and at the reset of windowCount
+	busyTime                                   time.Duration
 }
 
 var (
@@ -70,6 +76,20 @@ func (s *dispatchState) countRequest(now time.Duration) bool {
 		s.windowCount.Store(0)
 	}
 	return s.windowCount.Add(1) == minBusyCount
+}
+
+func (s *dispatchState) startSample(receivedCount uint64) {
+	s.sampleStartCount = receivedCount
+	s.windowCount.Store(0)
+}
+
+// checkReaderShare reports whether a sample has ended in which readers have served most requests.
+func (s *dispatchState) checkReaderShare(receivedCount uint64) (isExcessive bool) {
+	if totalCount := int64(receivedCount - s.sampleStartCount); totalCount >= sampleCount {
+		isExcessive = s.windowCount.Load() > totalCount*3/4
+		s.startSample(receivedCount)
+	}
+	return isExcessive
 }
 
 // createDispatcher takes about 50 ms, during which readers serve every request.
@@ -120,10 +140,11 @@ func (c *Connection) prepareCPUWorker(threadID uint32) {
 	switch d := processDispatcher.Load(); {
 	case d == nil, c.options.GetDeviceNumber == nil:
 	case c.dispatch.isActive():
+		c.dispatch.windowCount.Add(1)
 		if threadID != 0 {
 			startWorkerUnlessFree(d.getWorkers(threadID))
 		}
-	case c.dispatch.countRequest(time.Since(processStart)):
+	case c.dispatch.countRequest(time.Since(processStart)) && !monotime.IsBefore(c.dispatch.backoffDeadline.Load()):
 		d.addConnection(c)
 	}
 }
@@ -146,6 +167,7 @@ func (d *dispatcher) addConnection(c *Connection) {
 	}
 	c.readers.users.Add(1)
 	c.dispatch.busyCount, c.dispatch.busyTime = c.receivedCount.Load(), time.Since(processStart)
+	c.dispatch.startSample(c.dispatch.busyCount)
 	c.dispatch.readerRing.Store(ring)
 	d.connections[index].Store(c)
 	d.waker.SetConnection(index, device)
@@ -189,6 +211,9 @@ func (d *dispatcher) checkConnection(index int, c *Connection) {
 	hasProgress := count != s.observedCount
 	s.observedCount = count
 	switch {
+	case s.checkReaderShare(count):
+		s.backoffDeadline.Store(monotime.NewDeadline(readerBackoff))
+		d.removeConnection(index, c)
 	case count-s.busyCount >= minBusyCount:
 		s.busyCount, s.busyTime = count, now
 	case now-s.busyTime > idleWindow:
