@@ -280,6 +280,7 @@ func (c *Client) acceptReplyLocked(pending *call, reply *protocol.Reply) {
 		if reply.Status != protocol.StatusLate {
 			c.recallFailedCallLocked(pending, reply)
 		}
+		c.holds.releaseUnreferencedPages(reply.GrantedFile)
 		c.releaseLocked(reply.GrantedFile, reply.Granted)
 		c.finishLocked(pending, reply, nil)
 	case reply.Status != protocol.StatusLate, pending.isBound:

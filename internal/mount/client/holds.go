@@ -88,6 +88,13 @@ func (t *holdTable) releasePages(file protocol.FileID) {
 	}
 }
 
+// releaseUnreferencedPages follows the reply to an abandoned call, which may arrive after the kernel has evicted file.
+func (t *holdTable) releaseUnreferencedPages(file protocol.FileID) {
+	if _, isReferenced := t.counts[holdKey{file, protocol.HoldReference}]; !isReferenced {
+		t.releasePages(file)
+	}
+}
+
 // restartCounts begins a connection, and returns the holds to reassert on it.
 func (t *holdTable) restartCounts() []protocol.Hold {
 	t.recallNumbers, t.cancellations = nil, nil

@@ -70,3 +70,20 @@ func TestPageReadFailsIfEveryReplyIsLate(t *testing.T) {
 	require.ErrorIs(t, err, unix.ETIMEDOUT)
 	require.Len(t, lengths, replyCount)
 }
+
+func TestAbandonedPageReadKeepsNoHold(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tags := make(chan uint64, 1)
+		c := startClient(t, func(request *protocol.Request) *protocol.Reply {
+			tags <- request.Tag
+			return nil
+		})
+		_, err := c.Call(&protocol.Request{Op: protocol.OpRead, Flags: protocol.FlagPageCache, Target: protocol.Location{Base: mappedFile}})
+		require.ErrorIs(t, err, unix.ETIMEDOUT)
+		c.acceptMainFrame(c.connection, &protocol.Reply{Tag: <-tags, Granted: protocol.HoldPages, GrantedFile: mappedFile.ID})
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		require.Empty(t, c.holds.pages)
+		require.Equal(t, []protocol.Hold{{File: mappedFile.ID, Kind: protocol.HoldPages, Count: 1}}, c.holds.releases)
+	})
+}
