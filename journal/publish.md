@@ -43,5 +43,6 @@ memory, and half of the `memmove` was inside the flush or under the log's mutex.
 | The marker with several changes under way | A note for each; a barrier | A barrier. A primary's recovery already accepts any subset of changes that do not conflict |
 | What a group excludes | | Links and changes of an owner, since an unlink does not name a file that keeps another name. Everything that is synced, and exchanges |
 | Frames out of the log | Sync each file instead | No. Every mirrored write waits for its flush, so each would wait for a commit of both file systems' journals |
-| A larger ring | | No. Waits for room were 16% of the time in mutations before these changes, and the farm's profile had none |
+| A larger ring | | Not tried. Waits for room are 11% of the time in mutations, and the farm's profile had none |
+| Starting a batch's buffer at twice the previous size | | Not kept. Growing fell from 7% to 5% of the primary's CPU time, and the phase did not change |
 | The intent's token on an unmirrored volume | | Kept. A disk's flush is short, and the tokens are what shares an overloaded server fairly |

@@ -39,8 +39,8 @@ unsynced bytes then only share the disk: 16 MiB for a user, and 32 MiB for the v
 - `TestDeferredChangesRollBackToAPrefix` took another client's flush to cover an unlogged payload, which is what this change ends. It now also syncs the file there, and
   `TestDeferredPayloadsSurviveACrashAtEveryStep` covers the log passing a pending write.
 
-A mount built from 06d6d31 wrote blocks of 300 KiB through six power losses with the volatile write cache, while another mount kept the log flushing. Each recovery found 1 to 18
-intents without an outcome, and every file was right.
+A mount built from 06d6d31 wrote blocks of 300 KiB through 14 power losses with the volatile write cache, while another mount kept the log flushing. Each recovery found 1 to 18
+intents without an outcome, and every file was right. Against a server whose `LostPosition` was the end of the log, 7 of 8 files were silently wrong, and the other gave `EIO`.
 
 ## Not done
 
