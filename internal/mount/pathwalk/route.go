@@ -68,7 +68,7 @@ func (r Route) skip(index int) Route {
 func (r Route) follow(target string) Route {
 	followed := ParseRoute(target)
 	followed.names = append(followed.names, r.names[1:]...)
-	if len(r.names) > 1 || r.ending != endsWithName {
+	if len(r.names) > 1 || r.ending > followed.ending { // a final slash leaves the target's "."
 		followed.ending = r.ending
 	}
 	return followed
