@@ -81,7 +81,7 @@ The thresholds are reasoned, not tuned. One mount in a loop makes 30,000 calls/s
 
 ## Measurements
 
-All are from an otherwise idle virtual machine with 32 AMD EPYC vCPUs and Linux 6.18, over loopback TLS: medians of three runs, with ranges. Two of the first three runs lost 18 CPU-seconds of 420 to the host.
+Unless stated, these are from an otherwise idle virtual machine with 32 AMD EPYC vCPUs and Linux 6.18, over loopback TLS: medians of three runs, with ranges. Two of the three runs lost 18 CPU-seconds of 420 to the host.
 
 ### Validations
 
@@ -94,7 +94,7 @@ All are from an otherwise idle virtual machine with 32 AMD EPYC vCPUs and Linux 
 | Only opens, of one file | 0.79 (0.76–0.94) | 1.49 (1.30–1.76) |
 | Only opens, of 10,000 files | 0.73 (0.61–0.80) | 1.13 (0.99–1.52) |
 
-A validation costs about 33 µs, and batches grow by themselves when the primary is the limit. A call cost another 0.85 µs even without holds, most of it in cache misses on its connection's slots and account, which every CPU writes. Calls without holds now touch neither.
+A validation costs about 33 µs, and batches grow by themselves when the primary is the limit. A call cost another 0.85 µs even without holds, most of it in cache misses on its connection's slots and account, which every CPU writes. Calls without holds now touch neither. That has not been measured on the idle machine. One run on a shared one, with 2 CPUs and 2,000 mounts in batches of 128, gave 4.5 million calls/s without holds, 2.2 with 15% opens, and 1.4 with only opens of one file. With batches of 8 on one CPU, a validation took 11 µs, of which the send was a third.
 
 ### Mutations
 
