@@ -22,6 +22,9 @@ import (
 const (
 	// maxSecondaryCount bounds the secondary connections of all clients, and so their memory.
 	maxSecondaryCount = 1024
+	// A client gets more than fairSecondaryCount only from the first half of those, and gives them
+	// up once three quarters are in use. So a few busy clients cannot keep them from the others.
+	fairSecondaryCount = protocol.MaxFragmentCount
 	// secondaryPause is how long a sign of overload keeps all calls on main
 	// connections, which batch them and give each client an equal share.
 	secondaryPause    = 15 * time.Second
@@ -52,15 +55,20 @@ func (s *Server) keepsSecondaries() bool {
 
 // allowsSecondary returns the value for Reply.AllowsSecondary.
 func (c *connection) allowsSecondary() bool {
-	if !c.server.keepsSecondaries() {
+	if !c.server.keepsSecondaries() || !c.hasSecondaryShare() {
 		return false
 	}
-	if c.isSecondary() {
-		return true
-	}
 	// A server whose CPUs are busy gains from the batches of main connections.
+	return c.isSecondary() || !rpc.HasQueuedHandshakes() && (c.server.secondaries.count.Load() < protocol.MaxSecondaryCount || !rpc.IsSaturated())
+}
+
+// hasSecondaryShare reports whether the client may keep c or, if that is its main connection, open another.
+func (c *connection) hasSecondaryShare() bool {
 	count := c.server.secondaries.count.Load()
-	return count < maxSecondaryCount && !rpc.HasQueuedHandshakes() && (count < protocol.MaxSecondaryCount || !rpc.IsSaturated())
+	if c.isSecondary() {
+		return count < maxSecondaryCount/4*3 || c.main.secondaries.count.Load() <= fairSecondaryCount
+	}
+	return count < maxSecondaryCount/2 || count < maxSecondaryCount && c.secondaries.count.Load() < fairSecondaryCount
 }
 
 // connectionKey is what a main connection and its secondary ones have in common, besides their volume.
@@ -73,6 +81,7 @@ type connectionKey struct {
 type secondarySet struct {
 	mu          sync.Mutex // taken before the lock inside rpc.Conn
 	connections map[*connection]bool
+	count       atomic.Int32 // of connections; written under mu
 }
 
 func (c *connection) isSecondary() bool { return c.main != nil }
@@ -101,12 +110,14 @@ func (c *connection) joinMain() error {
 		set.connections = map[*connection]bool{}
 	}
 	set.connections[c] = true
+	set.count.Add(1)
 	stop := context.AfterFunc(main.ctx, c.cancel)
 	context.AfterFunc(c.ctx, func() {
 		stop()
 		set.mu.Lock()
 		defer set.mu.Unlock()
 		delete(set.connections, c)
+		set.count.Add(-1)
 	})
 	return nil
 }

@@ -3,10 +3,11 @@ package client
 import "nelmark.example/nelfs/internal/wire/protocol"
 
 func (c *Client) getFeatures() protocol.Features {
-	if c.options.Caches == nil {
-		return protocol.FeatureReleases
+	features := protocol.FeatureReleases | protocol.FeatureFragments
+	if c.options.Caches != nil {
+		features |= protocol.FeatureCaches
 	}
-	return protocol.FeatureReleases | protocol.FeatureCaches
+	return features
 }
 
 // enableFeatures waits for the reply to the last reassertion, and uses what both sides support from then on.

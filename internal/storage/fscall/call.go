@@ -98,6 +98,7 @@ func (c *Call) Recycle() {
 	if c.dataStorage != nil {
 		dataBuffers.Put(c.dataStorage)
 	}
+	c.Request.Recycle()
 	*c = Call{EntryStorage: c.EntryStorage}
 	calls.Put(c)
 }

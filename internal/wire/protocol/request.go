@@ -31,6 +31,9 @@ type Request struct {
 	NeedsNoReference bool
 	// IsAtEnd: an OpWrite gives EOPNOTSUPP and has no effect unless Offset is the file's size.
 	IsAtEnd bool
+	// IsFragmented: the data of an OpWrite is that of the Length OpFragments with its StageID, which have been answered on
+	// this main connection or its secondary ones. If the server lacks one, it answers StatusLate. Only with FeatureFragments.
+	IsFragmented bool
 	// IsNumbered: the client replays by Deferral.Number, which shows a gap, and not by the offset.
 	IsNumbered bool
 	// Replayed describes an OpReplay with IsNumbered.
@@ -64,6 +67,7 @@ type Request struct {
 	waitingThread uint32
 	isRepeated    bool
 	isOverdue     bool
+	buffer        *[maxPooledSize]byte // see RequestBuffer
 }
 
 // SetWaitingThread names the only thread that needs the reply. The request's timeout then counts from the start
@@ -106,13 +110,24 @@ type ReplayedChange struct {
 	Time   Timestamp
 }
 
+// requestPrefix codes a Request as far as its Op, in at most MaxPrefixSize bytes.
+type requestPrefix Request
+
+// MaxPrefixSize bytes of an encoded Request include its Op.
+const MaxPrefixSize = 40
+
 // Code implements codec.Message.
-func (r *Request) Code(c *codec.Codec) {
+func (r *requestPrefix) Code(c *codec.Codec) {
 	codec.Unsigned(c, &r.Tag)
 	codec.Unsigned(c, &r.Slot)
 	codec.Unsigned(c, &r.Sequence)
 	codec.Signed(c, &r.Deadline)
 	codec.Unsigned(c, &r.Op)
+}
+
+// Code implements codec.Message.
+func (r *Request) Code(c *codec.Codec) {
+	(*requestPrefix)(r).Code(c)
 	r.codeFlags(c)
 	if r.IsResumed {
 		codec.Signed(c, &r.WaitTime)
@@ -161,14 +176,16 @@ func (r *Request) codeFlags(c *codec.Codec) {
 		attachmentFlag
 		noReferenceFlag
 		canceledFlag
+		fragmentedFlag
 	)
 	flags := uint32(r.Flags) | selectFlag(r.IsResumed, resumedFlag) | selectFlag(r.IsAtEnd, atEndFlag) | selectFlag(r.IsNumbered, numberedFlag) |
 		selectFlag(r.PageSession != 0, pageSessionFlag) | selectFlag(len(r.ExpectedEntries) > 0, expectedFlag) |
-		selectFlag(r.Attachment != 0, attachmentFlag) | selectFlag(r.NeedsNoReference, noReferenceFlag) | selectFlag(len(r.CanceledCalls) > 0, canceledFlag)
+		selectFlag(r.Attachment != 0, attachmentFlag) | selectFlag(r.NeedsNoReference, noReferenceFlag) | selectFlag(len(r.CanceledCalls) > 0, canceledFlag) |
+		selectFlag(r.IsFragmented, fragmentedFlag)
 	coded := flags
 	if codec.Unsigned(c, &coded); coded != flags {
 		r.Flags, r.IsResumed, r.IsAtEnd = Flags(coded), coded&resumedFlag != 0, coded&atEndFlag != 0
-		r.IsNumbered, r.NeedsNoReference = coded&numberedFlag != 0, coded&noReferenceFlag != 0
+		r.IsNumbered, r.NeedsNoReference, r.IsFragmented = coded&numberedFlag != 0, coded&noReferenceFlag != 0, coded&fragmentedFlag != 0
 	}
 	if coded&attachmentFlag != 0 {
 		codec.Unsigned(c, &r.Attachment)

@@ -52,10 +52,11 @@ type payload struct {
 // Frames are written in Enqueue order, and frames that are enqueued during a
 // write share the next one.
 type Conn struct {
-	stream net.Conn
-	socket *socket // nil unless stream comes from WrapSocket
-	input  *bufio.Reader
-	frame  []byte // the part of a frame that has been read
+	stream        net.Conn
+	socket        *socket // nil unless stream comes from WrapSocket
+	input         *bufio.Reader
+	frame         []byte                 // the part of a frame that has been read
+	requestBuffer protocol.RequestBuffer // has frame, if that is a request's
 
 	mu            sync.Mutex // never held during I/O
 	hasSpace      sync.Cond
@@ -79,7 +80,7 @@ func NewConnSize(stream net.Conn, inputSize int) *Conn {
 }
 
 // Read decodes the next frame into message, which owns the frame's memory. After
-// errWouldBlock, the next call continues, and must have the same message.
+// errWouldBlock, the next call continues, and must have the same message if that is a Reply.
 func (c *Conn) Read(message codec.Message) error {
 	if c.frame == nil {
 		header, err := c.input.Peek(headerSize)
@@ -90,9 +91,16 @@ func (c *Conn) Read(message codec.Message) error {
 		if size > protocol.MaxFrameSize {
 			return fmt.Errorf("%w: frame size %d exceeds the limit of %d", codec.ErrMalformed, size, protocol.MaxFrameSize)
 		}
-		if reply, ok := message.(*protocol.Reply); ok {
-			c.frame = reply.Allocate(int(headerSize + size))[:0]
-		} else {
+		switch message := message.(type) {
+		case *protocol.Reply:
+			c.frame = message.Allocate(int(headerSize + size))[:0]
+		case *protocol.Request:
+			start, err := c.input.Peek(headerSize + min(int(size), protocol.MaxPrefixSize))
+			if err != nil {
+				return err
+			}
+			c.frame = c.requestBuffer.Allocate(int(headerSize+size), start[headerSize:])[:0]
+		default:
 			c.frame = make([]byte, 0, headerSize+size)
 		}
 	}
@@ -102,6 +110,9 @@ func (c *Conn) Read(message codec.Message) error {
 	}
 	frame := c.frame
 	c.frame = nil
+	if request, ok := message.(*protocol.Request); ok {
+		c.requestBuffer.MoveTo(request)
+	}
 	return codec.Decode(frame[headerSize:], message)
 }
 
