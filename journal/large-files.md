@@ -88,3 +88,21 @@ Three alternating pairs of runs on the quiet machine, before any of this and aft
 Every rate misses its target. A second run of `cc1` from the mount fell from 105, 479 and 130 ms to 17, 33 and 20.
 
 The larger window has a price: 50 random faults in a large mapping rose from 19, 46 and 25 ms to 77, 224 and 82. A window of 512 KiB halved that time, and scanned at 480 to 610 MiB/s where 1 MiB gave 320 to 780 (shared).
+
+## Writes over several connections
+
+A write of 1 MiB spends over half of its time in TLS and sockets, on one core of each host, and a bare test over four connections was twice as fast. So the commit
+"Send a large write's data over several connections" sent its data ahead in up to four fragments, which the server joined. It also pooled the frames of a larger write's parts.
+
+`nelfs bench --cases sequential,large-file` through one mount, on a directory, on an idle 32-vCPU EPYC guest with Linux 6.18. MiB/s in three alternating runs; the host withheld the CPUs during the first pair.
+
+| | Before | After |
+|---|---|---|
+| Writes of 1 MiB, in fragments | 122, 358, 333 | 270, 343, 354 |
+| Writes of 16 MiB, whose parts are pooled | 469, 521, 504 | 500, 584, 605 |
+
+**Fragments gained nothing, and the next commit removed them.** The pooled parts stay. In a profile on four CPUs, encryption was 11% of both processes' time, switching
+between threads 21% and `memmove` 14%. Fragments add a round trip, eight wake-ups and a copy, and the bare test had threads that polled. Each write also fills two fresh MiB,
+the client's retained copy and the server's frame, and neither can be pooled until the log and the standby say when they are done with it. That should come first.
+
+Pooling at first corrupted files. The server takes a new `Call` for each attempt to read a frame, and recycled the buffer of one that had only partly arrived. The buffer now belongs to the connection until the frame is whole.

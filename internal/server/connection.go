@@ -61,7 +61,6 @@ type connection struct {
 	usesCaches  atomic.Bool // see startUsingCaches
 	cachedCalls cachedCalls
 	secondaries secondarySet
-	fragments   fragmentTable
 	recallMu    sync.Mutex // makes recallCount follow the order of the stream
 	recallCount atomic.Uint64
 	// recallMu guards these. earlyRecalls wait for the Welcome, which nothing may precede.

@@ -7,7 +7,7 @@ import (
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
-const serverFeatures = protocol.FeatureCaches | protocol.FeatureReleases | protocol.FeatureFragments
+const serverFeatures = protocol.FeatureCaches | protocol.FeatureReleases
 
 // dispatch executes or starts a call, or returns its task for the caller to run. It blocks the
 // connection's reader while the client has too many calls or unread replies.
@@ -24,11 +24,6 @@ func (c *connection) dispatch(call *volume.Call) *task {
 	c.stream.WaitForSpace()
 	switch {
 	case call.Reply.Errno != 0:
-		c.sendReply(call)
-	case request.Op == protocol.OpFragment:
-		c.keepFragment(call)
-	case request.IsFragmented && !c.joinFragments(request):
-		call.Reply.Status = protocol.StatusLate
 		c.sendReply(call)
 	case isTask(request.Op):
 		return c.admitTask(call)

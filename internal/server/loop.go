@@ -214,7 +214,7 @@ func (p *processor) tryHandleFrame(c *connection, frame []byte, arrival time.Dur
 		c.cadence.noteReply(arrival)
 		return true
 	}
-	if !isTask(request.Op) || request.IsFragmented || !c.stream.HasSpace() {
+	if !isTask(request.Op) || !c.stream.HasSpace() {
 		return false
 	}
 	if _, errno := c.authenticate(request); errno != 0 {

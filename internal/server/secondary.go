@@ -24,7 +24,7 @@ const (
 	maxSecondaryCount = 1024
 	// A client gets more than fairSecondaryCount only from the first half of those, and gives them
 	// up once three quarters are in use. So a few busy clients cannot keep them from the others.
-	fairSecondaryCount = protocol.MaxFragmentCount
+	fairSecondaryCount = 4
 	// secondaryPause is how long a sign of overload keeps all calls on main
 	// connections, which batch them and give each client an equal share.
 	secondaryPause    = 15 * time.Second

@@ -266,3 +266,20 @@ func TestServerReclaimsSecondaries(t *testing.T) {
 		require.EqualValues(t, 1, m.main.dialCount.Load())
 	})
 }
+
+func TestClientsShareTheSecondaryConnections(t *testing.T) {
+	f := startFixture(t, "tmpfs")
+	main := f.connectPipe().main
+	secondary := &connection{server: f.server, main: main}
+	for _, test := range []struct {
+		totalCount, ownCount int
+		mayDial, mayKeep     bool
+	}{
+		{0, 60, true, true}, {maxSecondaryCount / 2, fairSecondaryCount - 1, true, true}, {maxSecondaryCount / 2, fairSecondaryCount, false, true},
+		{maxSecondaryCount - 1, fairSecondaryCount + 1, false, false}, {maxSecondaryCount, fairSecondaryCount, false, true}, {maxSecondaryCount, 0, false, true},
+	} {
+		f.server.secondaries.count.Store(int64(test.totalCount))
+		main.secondaries.count.Store(int32(test.ownCount))
+		require.Equal(t, []bool{test.mayDial, test.mayKeep}, []bool{main.hasSecondaryShare(), secondary.hasSecondaryShare()}, "%+v", test)
+	}
+}

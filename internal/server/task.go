@@ -40,7 +40,7 @@ type task struct {
 
 // isTask reports whether an authentic request for op becomes a task.
 func isTask(op protocol.Op) bool {
-	return !op.IsControl() && op != protocol.OpWaitLock && op != protocol.OpReplay && op != protocol.OpFragment
+	return !op.IsControl() && op != protocol.OpWaitLock && op != protocol.OpReplay
 }
 
 // newTask returns a task that has the tokens of its connection, through acquire, or else nil.

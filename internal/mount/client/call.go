@@ -51,9 +51,8 @@ type call struct {
 	hasReservedSlot bool // its slot is from Client.reservedSlots
 	ownsData        bool // request.Data is a copy; see copyDeferrableDataLocked
 
-	lateRead  *lateRead // nil unless a reply has outlived the page lease
-	fragments sentFragments
-	cached    cachedCall
+	lateRead *lateRead // nil unless a reply has outlived the page lease
+	cached   cachedCall
 
 	tokens chan struct{} // the pool that has its token, unless it is a mutation
 
@@ -117,7 +116,6 @@ func (c *Client) transmitCall(pending *call, start callStart) (*protocol.Reply, 
 		}
 		return nil, timeout.getError()
 	}
-	c.sendFragments(pending, start)
 	isDone := func() bool { return isClosed(pending.done) }
 	if connection, direct, route := c.startCall(pending); connection != nil {
 		start, slowCount, pollTime := time.Now(), connection.getSlowCount(request.Op), time.Duration(0)
@@ -154,7 +152,7 @@ func recordLatency(slowCount *atomic.Int32, latency time.Duration) {
 // selectTokens returns the pool for request. A large write or a locked read needs its
 // parts to release the file's lock, and the calls that wait for that may have every read token.
 func (c *Client) selectTokens(request *protocol.Request) chan struct{} {
-	if request.Op == protocol.OpStage || request.Op == protocol.OpFragment || request.Op == protocol.OpRead && request.StageID != 0 && request.Mode != protocol.BeginLockedRead {
+	if request.Op == protocol.OpStage || request.Op == protocol.OpRead && request.StageID != 0 && request.Mode != protocol.BeginLockedRead {
 		return c.partTokens
 	}
 	return c.readTokens

@@ -41,8 +41,6 @@ type Options struct {
 	MaxSecondaryCount int
 	// MaxTrafficSize is the bytes in one direction after which a connection is replaced. 0 selects rpc.MaxTrafficSize.
 	MaxTrafficSize uint64
-	// MaxFragmentingRoundTrip is the longest round trip at which writes travel in fragments. 0 selects a default.
-	MaxFragmentingRoundTrip time.Duration
 	// IsHard is the initial value for SetHard.
 	IsHard bool
 	// IsKilled reports whether a request's waiting thread has been killed. nil selects caller.IsKilled.

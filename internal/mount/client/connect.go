@@ -114,7 +114,7 @@ func (c *Client) connect(ctx context.Context, attempt uint64, renewed *connectio
 	}
 	stop()
 	return &connection{
-		stream: stream, hello: hello, welcome: welcome, confirmedAt: sentAt, minRoundTrip: bootclock.Since(sentAt), lastFrame: time.Now(),
+		stream: stream, hello: hello, welcome: welcome, confirmedAt: sentAt, lastFrame: time.Now(),
 		closed: make(chan struct{}), reports: c.endQueueProgress(queued), linkClock: linkclock.New(welcome.Clock, time.Now()),
 	}, nil
 }

@@ -44,7 +44,6 @@ type connection struct {
 	endReassertionLocked func()
 	// unansweredSize bounds the bytes that may still be in the socket's send buffer.
 	unansweredSize int
-	minRoundTrip   time.Duration
 	reports        reportHistory
 	ownDelay       schedulingDelay
 	linkClock      linkclock.Clock
@@ -174,7 +173,6 @@ func (c *Client) deliverReplyLocked(connection *connection, reply *protocol.Repl
 	} else if pending := c.calls[reply.Tag]; pending != nil {
 		answeredAt := bootclock.Now()
 		connection.renewPageLeaseLocked(pending, answeredAt)
-		connection.minRoundTrip = min(connection.minRoundTrip, answeredAt.Sub(pending.sentAt))
 		c.readWindow.noteReply(pending, reply, connection.linkClock.MeasureDelay(reply.Clock, now, answeredAt.Sub(pending.sentAt)), now)
 		connection.unansweredSize -= pending.sentSize
 		connection.caches.noteReplyLocked(&pending.request, reply, answeredAt.Sub(pending.sentAt))

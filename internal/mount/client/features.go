@@ -3,11 +3,10 @@ package client
 import "nelmark.example/nelfs/internal/wire/protocol"
 
 func (c *Client) getFeatures() protocol.Features {
-	features := protocol.FeatureReleases | protocol.FeatureFragments
-	if c.options.Caches != nil {
-		features |= protocol.FeatureCaches
+	if c.options.Caches == nil {
+		return protocol.FeatureReleases
 	}
-	return features
+	return protocol.FeatureReleases | protocol.FeatureCaches
 }
 
 // enableFeatures waits for the reply to the last reassertion, and uses what both sides support from then on.

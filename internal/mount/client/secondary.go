@@ -90,7 +90,6 @@ func (c *Client) takeSecondaryLocked(main *connection, pending *call) *secondary
 	pool.idle, pool.busy = pool.idle[:len(pool.idle)-1], append(pool.busy, s)
 	main.stampLocked(pending)
 	s.request, s.tag, s.idleTickCount, s.missedReportCount = *request, request.Tag, 0, 0
-	pending.fragments.referTo(&s.request, main) // no call gets here twice
 	return s
 }
 

@@ -23,7 +23,7 @@ func ReadClock() time.Duration { return time.Since(processStart) }
 // Class groups the operations whose latencies are comparable.
 type Class uint8
 
-// The classes. Control calls, lock waits and fragments have none.
+// The classes. Control calls and lock waits have none.
 const (
 	ClassMetadata Class = iota
 	ClassRead
@@ -37,7 +37,7 @@ func (c Class) String() string { return [...]string{"metadata", "read", "write",
 // Classify returns ClassCount for an operation that has no class.
 func Classify(op protocol.Op) Class {
 	switch {
-	case op.IsControl(), op == protocol.OpWaitLock, op == protocol.OpFragment:
+	case op.IsControl(), op == protocol.OpWaitLock:
 		return ClassCount
 	case op == protocol.OpRead:
 		return ClassRead

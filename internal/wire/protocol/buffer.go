@@ -37,12 +37,12 @@ func (r *Reply) Recycle() {
 type RequestBuffer struct{ pooled *[maxPooledSize]byte }
 
 // Allocate returns size bytes for a request whose encoding starts with prefix. Only the parts
-// of writes are pooled: a server keeps the data of a mutation after its reply.
+// of large writes are pooled: a server keeps the data of a mutation after its reply.
 func (b *RequestBuffer) Allocate(size int, prefix []byte) []byte {
 	if size >= minPooledSize {
 		var request requestPrefix
 		_ = codec.Decode(prefix, &request) // it has trailing bytes; decoding the frame reports any other error
-		if request.Op == OpFragment || request.Op == OpStage {
+		if request.Op == OpStage {
 			return allocate(size, &b.pooled)
 		}
 	}

@@ -12,6 +12,4 @@ const (
 	// FeatureReleases: the server releases the Holds of any request except an OpReassert, when it reads the request.
 	// The tags of such requests must increase.
 	FeatureReleases
-	// FeatureFragments: the server takes OpFragment and Request.IsFragmented.
-	FeatureFragments
 )

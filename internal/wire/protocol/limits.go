@@ -16,14 +16,13 @@ func IsSupportedVersion(version uint32) bool { return MinVersion <= version && v
 
 // Limits on lengths and counts. A decoder refuses anything larger.
 const (
-	MaxDataSize      = 1 << 20 // bytes in Request.Data or Reply.Data
-	MaxWriteSize     = 1 << 31 // bytes in one staged write
-	MaxFrameSize     = MaxDataSize + 768<<10
-	MaxPathSize      = 4096
-	MaxNameSize      = 255 // an attribute, volume or mount name
-	MaxGroupCount    = 65536
-	MaxHoldsPerCall  = 8192
-	MaxFragmentCount = 4 // of one write
+	MaxDataSize     = 1 << 20 // bytes in Request.Data or Reply.Data
+	MaxWriteSize    = 1 << 31 // bytes in one staged write
+	MaxFrameSize    = MaxDataSize + 768<<10
+	MaxPathSize     = 4096
+	MaxNameSize     = 255 // an attribute, volume or mount name
+	MaxGroupCount   = 65536
+	MaxHoldsPerCall = 8192
 
 	// SlotCount is the number of mutations that a session may have in flight.
 	SlotCount = 64

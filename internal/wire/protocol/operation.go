@@ -36,7 +36,6 @@ const (
 	OpReplay                       // a lost change with Replayed, or FlagComplete
 	OpLocate                       // Destination: Data is the directory's path below Destination.Base; grants a HoldReference. With Name: Entries has that path's first component instead
 	OpAwaitRecalls                 // returns once the recalls of the mutation whose sequence number is Offset have ended
-	OpFragment                     // StageID, Offset is the index, Data: a part of the data of an OpWrite with IsFragmented
 )
 
 // Mutations. Each has a slot, a sequence number and a deadline.
@@ -62,7 +61,7 @@ var operationNames = map[Op]string{
 	OpLookup: "lookup", OpAccess: "access", OpOpen: "open", OpReadLink: "readlink", OpRead: "read",
 	OpReadDirectory: "readdir", OpSeek: "lseek", OpGetUsage: "statfs", OpGetXattr: "getxattr",
 	OpListXattrs: "listxattr", OpTestLock: "testlock", OpWaitLock: "waitlock", OpStage: "stage",
-	OpSync: "sync", OpReplay: "replay", OpLocate: "locate", OpAwaitRecalls: "awaitrecalls", OpFragment: "fragment",
+	OpSync: "sync", OpReplay: "replay", OpLocate: "locate", OpAwaitRecalls: "awaitrecalls",
 	OpCreate: "create", OpCreateTemporary: "tmpfile", OpMakeNode: "mknod", OpLink: "link", OpUnlink: "unlink",
 	OpRemoveDirectory: "rmdir", OpRename: "rename", OpSetAttributes: "setattr", OpWrite: "write",
 	OpAllocate: "fallocate", OpSetXattr: "setxattr", OpRemoveXattr: "removexattr", OpLock: "lock",

@@ -31,9 +31,6 @@ type Request struct {
 	NeedsNoReference bool
 	// IsAtEnd: an OpWrite gives EOPNOTSUPP and has no effect unless Offset is the file's size.
 	IsAtEnd bool
-	// IsFragmented: the data of an OpWrite is that of the Length OpFragments with its StageID, which have been answered on
-	// this main connection or its secondary ones. If the server lacks one, it answers StatusLate. Only with FeatureFragments.
-	IsFragmented bool
 	// IsNumbered: the client replays by Deferral.Number, which shows a gap, and not by the offset.
 	IsNumbered bool
 	// Replayed describes an OpReplay with IsNumbered.
@@ -176,16 +173,14 @@ func (r *Request) codeFlags(c *codec.Codec) {
 		attachmentFlag
 		noReferenceFlag
 		canceledFlag
-		fragmentedFlag
 	)
 	flags := uint32(r.Flags) | selectFlag(r.IsResumed, resumedFlag) | selectFlag(r.IsAtEnd, atEndFlag) | selectFlag(r.IsNumbered, numberedFlag) |
 		selectFlag(r.PageSession != 0, pageSessionFlag) | selectFlag(len(r.ExpectedEntries) > 0, expectedFlag) |
-		selectFlag(r.Attachment != 0, attachmentFlag) | selectFlag(r.NeedsNoReference, noReferenceFlag) | selectFlag(len(r.CanceledCalls) > 0, canceledFlag) |
-		selectFlag(r.IsFragmented, fragmentedFlag)
+		selectFlag(r.Attachment != 0, attachmentFlag) | selectFlag(r.NeedsNoReference, noReferenceFlag) | selectFlag(len(r.CanceledCalls) > 0, canceledFlag)
 	coded := flags
 	if codec.Unsigned(c, &coded); coded != flags {
 		r.Flags, r.IsResumed, r.IsAtEnd = Flags(coded), coded&resumedFlag != 0, coded&atEndFlag != 0
-		r.IsNumbered, r.NeedsNoReference, r.IsFragmented = coded&numberedFlag != 0, coded&noReferenceFlag != 0, coded&fragmentedFlag != 0
+		r.IsNumbered, r.NeedsNoReference = coded&numberedFlag != 0, coded&noReferenceFlag != 0
 	}
 	if coded&attachmentFlag != 0 {
 		codec.Unsigned(c, &r.Attachment)
