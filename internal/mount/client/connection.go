@@ -215,6 +215,9 @@ func (c *Client) monitorConnection(connection *connection) {
 		c.checkKeyLocked(connection)
 		c.mu.Unlock()
 
+		if hasStalledCall {
+			probeRunQueue()
+		}
 		switch {
 		case isSilent:
 			connection.stream.Close()

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"sync/atomic"
 	"time"
 
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -35,18 +34,9 @@ type schedulingDelay struct {
 	lastDelay time.Duration
 }
 
-// lateRunEnd follows each tick of any Client that was more than maxFrameGap late, by maxFrameGap.
-// Go's scheduler is not fair, so one Client's ticks can be on time while its replies stay unread.
-var lateRunEnd atomic.Pointer[time.Time]
-
 func (d *schedulingDelay) noteTick(now time.Time) {
-	if d.lastTick, d.lastDelay = now, d.getOverdueTime(now); d.lastDelay <= maxFrameGap {
-		return
-	}
-	end := new(time.Now().Add(maxFrameGap))
-	for previous := lateRunEnd.Load(); previous == nil || end.After(*previous); previous = lateRunEnd.Load() {
-		lateRunEnd.CompareAndSwap(previous, end) // this goroutine may itself run late
-	}
+	d.lastTick, d.lastDelay = now, d.getOverdueTime(now)
+	noteOwnDelay(d.lastDelay)
 }
 
 func (d *schedulingDelay) getOverdueTime(now time.Time) time.Duration {
@@ -58,19 +48,6 @@ func (d *schedulingDelay) getOverdueTime(now time.Time) time.Duration {
 
 func (d *schedulingDelay) get(now time.Time) time.Duration {
 	return max(d.lastDelay, d.getOverdueTime(now))
-}
-
-// getLateRunEndLocked returns a future time if this process is, or just was, stopped or without CPU time for longer than
-// maxFrameGap. Replies may then be unread and requests unsent, so until that time a silence shows nothing about the server.
-func (c *Client) getLateRunEndLocked() (end time.Time) {
-	now := time.Now()
-	if c.connection != nil && c.connection.ownDelay.getOverdueTime(now) > maxFrameGap {
-		end = now.Add(minTimeout)
-	}
-	if shared := lateRunEnd.Load(); shared != nil && shared.After(end) && time.Until(*shared) <= maxFrameGap { // or else it is of a test's clock
-		end = *shared
-	}
-	return end
 }
 
 // Progress is what the server's progress reports have shown so far.

@@ -198,3 +198,15 @@ func TestProgressPostponesACallAfterTheOwnDelayOfItsProcess(t *testing.T) {
 	})
 	require.Equal(t, hangTime+CallTimeout, failureTime)
 }
+
+func TestCallOutlastsAnOwnDelayInTheRunQueue(t *testing.T) {
+	const delay = 2 * CallTimeout
+	defer probeStart.Store(nil)
+	failureTime := measureTimeout(t, func(clock time.Duration) time.Duration {
+		if probeStart.Store(nil); clock < delay { // a probe has been waiting since the start
+			probeStart.Store(new(time.Now().Add(-clock)))
+		}
+		return 0
+	})
+	require.InDelta(t, delay.Seconds(), failureTime.Seconds(), (monitorInterval + minTimeout).Seconds())
+}
