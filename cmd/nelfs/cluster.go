@@ -63,7 +63,7 @@ func newClusterUpCommand(directory *string) *cobra.Command {
 	settings, flags := localcluster.NewSettings(), command.Flags()
 	flags.IntVar(&settings.Servers, "servers", settings.Servers, "number of servers, with one volume each")
 	flags.IntVar(&settings.CacheServers, "cache-servers", 0, "number of further servers, which have no volume")
-	flags.StringVar((*string)(&settings.Caches), "caches", "", "the `servers` that may cache a hot volume: auto, none, or names with commas in between")
+	flags.StringVar((*string)(&settings.Caches), "caches", "", "the `servers` that may cache a hot volume: auto (the default), none, or names with commas in between")
 	flags.IntVar(&settings.Clients, "clients", settings.Clients, "number of mounts")
 	flags.IntVar(&settings.Replicas, "replicas", settings.Replicas, "copies of each volume: 1, or 2 with failover")
 	flags.StringVar(&settings.Identity, "identity", settings.Identity, "who decides a caller's groups: server or client")

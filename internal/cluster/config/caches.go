@@ -16,9 +16,8 @@ const (
 	CachesNone CacheSelection = "none"
 )
 
-// DefaultCaches applies to a volume that has no selection. CachesAuto spreads a hot volume's
-// reads over all servers; it becomes the default once the checks of journal/caches.md pass.
-const DefaultCaches = CachesNone
+// DefaultCaches applies to a volume that has no selection.
+const DefaultCaches = CachesAuto
 
 // listNames returns nil for a keyword.
 func (s CacheSelection) listNames() (names []string) {

@@ -29,7 +29,7 @@ func listCacheNames(clusterMap config.ClusterMap, volume string) (names []string
 }
 
 func TestCacheSelectionExcludesRevokedServers(t *testing.T) {
-	for selection, expected := range map[string][]string{"auto": {"a", "b", "c"}, "none": nil, "c, b,d": {"b", "c"}} {
+	for selection, expected := range map[string][]string{"": {"a", "b", "c"}, "auto": {"a", "b", "c"}, "none": nil, "c, b,d": {"b", "c"}} {
 		clusterMap, err := parseMapWithCaches(selection)
 		require.NoError(t, err)
 		require.Equal(t, expected, listCacheNames(clusterMap, "v"), selection)
