@@ -46,7 +46,7 @@ func TestEveryProgramThatCanBlockHasTheTimer(t *testing.T) {
 	nonblocking := []string{
 		"internal/cluster/config.test", "internal/dev/bench/histogram.test", "internal/sys/netdelay.test", "internal/wire/metrics.test",
 		"internal/state/recall.test", "internal/state/filelock.test", "internal/sys/bootclock.test", "internal/wire/codec.test",
-		"internal/wire/protocol.test", "internal/sys/membuffer.test", "internal/dev/knownissues", "internal/dev/knownissues.test",
+		"internal/wire/protocol.test", "internal/sys/membuffer.test", "internal/sys/bufferpool.test", "internal/dev/knownissues", "internal/dev/knownissues.test",
 		"internal/dev/bench/cproject.test", // It waits only for a compiler, which ends by itself.
 	}
 	const format = `{{if eq .Name "main"}}{{.ImportPath}} {{join .Deps " "}}{{end}}`
