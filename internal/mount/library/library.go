@@ -190,6 +190,7 @@ func (u *libraryUpcall) inspectPath(request *libraryRequest) ([]byte, fuse.Statu
 	case libraryReadLink:
 		final.Op = protocol.OpReadLink
 	}
+	final.NeedsNoReference = final.Op == protocol.OpLookup // the kernel gets no inode
 	if request.op != libraryReadLink && request.flags&unix.AT_SYMLINK_NOFOLLOW == 0 {
 		final.Flags = protocol.FlagFollow
 	}
