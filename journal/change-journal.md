@@ -58,3 +58,26 @@ throttle, since N callers then make at least N/0.7 calls a second. For writes ab
 change more in 0.7 s than a pause can copy. They keep the limit of 10 s, and all calls get it after a minute at the lowest rate: such a standby would delay them as much once in sync. Shipping the log before the copy is complete would end that, and needs a way to apply a record to a file that is
 not yet equal.
 
+A long run of the random test filled its disk, and the next catch-up scanned: one failed write had discarded the journal for good. It now stays in memory, and only its file is removed.
+
+## Measurements
+
+A virtual machine with 32 vCPUs, on which several clusters ran at once, each on four to six of them. Each disk was ext4 in memory, behind a FUSE file that serves 12 reads at once, in 5 ms each where it says
+"reboot". Seconds until the standby is in sync: median (range) of three alternating runs. The host was busy, most of all in the first pair of runs.
+
+| | 06d6d31 | Now | Now, 1,000,000 files |
+|---|--:|--:|--:|
+| 100,000 files, after a pause of 2 s | 2.5 (2.3–3.0) | 0.4 (0.3–0.4) | 0.3 (0.3–0.4) |
+| The same, after a reboot of the standby | 37.8 (36.7–39.4) | 0.5 (0.5–0.6) | 1.0 (1.0–1.1) |
+| The same, with its journal deleted, so that it scans | | 3.5 (3.5–4.7) | |
+| One byte appended to 4,000 MiB | 20.7 (20.5–21.4) | 0.5 (0.5–0.5) | |
+| First copy of those empty files | 12.3 (11.9–14.6) | 11.9 (11.4–12.3) | 86 (85–105) |
+
+After a reboot, the larger tree costs 231 MiB more of the inode table. That disk has no limit on bytes a second; at 200 MiB/s, 5 million files would need 6 s.
+
+The scan's 6,100 reads take the disk 2.5 s. By itself, on a busier machine, the lookup outside the lock gave 13.6 s. Half of the reads were then page faults on the index of file IDs, and a
+fault keeps its P, so four were in flight. Reading that index sequentially first gave 3.1 s. With reads of 0.5 ms the scan is bound by CPU, at about 45 µs for each file on the standby.
+
+The first copy has not gained: the copier creates files under one mutex.
+
+`BenchmarkCatchUpUnderLoad`, once, with both replicas and 4,000 sessions that never rest on four busy CPUs: in sync after 22 s, and the slowest call took 1.7 s, against 1.1 s without a standby.

@@ -86,10 +86,20 @@ After a power loss the redo met one cache miss at a time: 37 s for 6,542 creates
 | Option | Verdict |
 |---|---|
 | Apply changes that do not conflict in parallel | The marker tells recovery the one change that may be partial. With several, each would need a note of its own |
-| Prefetch in parallel, and apply serially | Chosen, with the standby's `Prefetcher`. A change with warm caches takes about 0.1 ms, and the log has at most 16,384 unsynced ones |
+| Prefetch in parallel, and apply serially | Chosen, with the standby's `Prefetcher`. A change with warm caches takes a fraction of a millisecond, and the log has at most 16,384 unsynced ones |
 
 With 50,000 directories in one parent the time was CPU, not disk: to open an uncached directory by its handle, the kernel reads its parent until it finds the name. The log has no names of directories, and adding them would
 change its format. After a slow open the prefetcher lists a large parent once, and then looks its subdirectories up by name.
 
 A mount learns of the progress through the queue notices of the TLS handshake, which 06d6d31 already takes. The handshake does not name the volume, so the server holds it only while it answers for none.
 
+On [simulated disks](change-journal.md#measurements), after 4 s of creates in 50,000 cold directories. Median (range) of three alternating runs; the number of creates varied from 3,000 to 7,000.
+
+| | 06d6d31 | Now |
+|---|--:|--:|
+| Seconds until it serves, with reads of 5 ms | 21.3 (19.3–28.3) | 3.0 (2.7–4.1) |
+| That, divided by the time that the disk needs for the same reads | 13 (13–14) | 1.6 (1.6–1.7) |
+| Seconds with reads of 0.5 ms, and all directories in one parent | not run; 57 in an earlier measurement | 2.4 (2.2–2.6) |
+| A standby: creates a second with reads of 5 ms, in percent of unmirrored | 9 (9–12) | 78 (48–82) |
+
+With reads of 0.5 ms the disk needs only 0.3 s, so the serial redo and the start of the process are what remains. The 48% is from the run in which the host was busiest.

@@ -27,3 +27,11 @@ repetition waits four times as long.
 
 Leaving a replica out costs the second copy, which is why the limits are wide: five times and 25 ms, for 15 s. A pair of an SSD and a disk with 10 ms stays in sync.
 
+## Measurements
+
+Four mounts create and unlink files, on [simulated disks](change-journal.md#measurements) whose other flushes take 0.25 ms. Median (range) of three alternating runs.
+
+| Slow disk | Left out after, s | p50 after 22 s, ms | The same in 06d6d31 |
+|---|--:|--:|--:|
+| The standby's, 40 ms | 15.9 (15.8–16.0) | 8.3 (7.4–10.6) | 659 (621–661) |
+| The primary's, 400 ms | 18.5 (17.7–18.9) | 7.9 (7.6–9.9) | 9,242 (8,809–11,612) |
