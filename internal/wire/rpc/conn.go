@@ -96,7 +96,9 @@ func (c *Conn) Read(message codec.Message) error {
 			c.frame = message.Allocate(int(headerSize + size))[:0]
 		case *protocol.Request:
 			start, err := c.input.Peek(headerSize + min(int(size), protocol.MaxPrefixSize))
-			if err != nil {
+			if errors.Is(err, io.EOF) {
+				return io.ErrUnexpectedEOF
+			} else if err != nil {
 				return err
 			}
 			c.frame = c.requestBuffer.Allocate(int(headerSize+size), start[headerSize:])[:0]
