@@ -30,6 +30,9 @@ const (
 	minRetryDelay = 50 * time.Millisecond
 	maxRetryDelay = time.Minute
 
+	// maxIncrementalFailureCount failed catch-ups in a row make the next one scan, which depends on no journal.
+	maxIncrementalFailureCount = 2
+
 	directoryCheckInterval = time.Second
 )
 
@@ -132,13 +135,21 @@ func (f *Follower) GetStatus() FollowerStatus {
 }
 
 func (f *Follower) run(ctx context.Context) {
-	for delay := minRetryDelay; ; {
+	for delay, failureCount := minRetryDelay, 0; ; {
 		hasCopyFailed, err := f.runAttachment(ctx)
 		f.mu.Lock()
+		if f.primary != nil || !f.status.IsIncremental {
+			failureCount = 0
+		} else if hasCopyFailed && !errors.Is(err, errNotSwapped) {
+			failureCount++
+		}
 		isNew := f.status.Error != err.Error()
 		f.primary, f.status.Error = nil, err.Error()
 		if f.mu.Unlock(); isNew && ctx.Err() == nil {
 			f.options.Logger.Warn("the standby is not following its primary; retrying", "error", err)
+		}
+		if failureCount >= maxIncrementalFailureCount {
+			f.standby.GetJournal().Discard(err)
 		}
 		f.verifications.Wait()
 		if delay = min(2*delay, maxRetryDelay); isExclusion(err) {

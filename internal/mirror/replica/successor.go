@@ -24,6 +24,9 @@ const (
 	maxRequestGap = 10 * time.Second
 )
 
+// errNotSwapped ends the attachment of a successor whose copy has succeeded.
+var errNotSwapped = errors.New("it has not replaced the standby")
+
 // succession is guarded by Primary.mu.
 type succession struct {
 	getPeers     PeerFunc    // nil admits any server as the standby
@@ -197,7 +200,7 @@ func (f *Follower) runSuccessorsLastRound(primary *remote, copier *treecopy.Copi
 		return 0, false, err
 	}
 	if err := callRemote(primary, "Swap", true, &isAttached); err != nil || !isAttached {
-		return 0, false, cmp.Or(err, fmt.Errorf("its checkpoints have taken over %v", swapHoldTimeout))
+		return 0, false, fmt.Errorf("%w: %w", errNotSwapped, cmp.Or(err, fmt.Errorf("its checkpoints have taken over %v", swapHoldTimeout)))
 	}
 	return paused.Position, true, nil
 }

@@ -132,6 +132,13 @@ func (t *Tree) OpenFile(id protocol.FileID, flags int) (*File, error) {
 			err = t.confirmRemoval(uint32(kernelID.Inode))
 		}
 	})
+	if err != nil && !errors.Is(err, unix.ESTALE) && flags != unix.O_PATH && t.fileSystemType == unix.XFS_SUPER_MAGIC {
+		// The error, such as ENOTDIR, may be that of a later file with the same handle and another birth time.
+		found, findErr := t.OpenFile(id, unix.O_PATH)
+		if found.Close(); errors.Is(findErr, unix.ESTALE) {
+			err = findErr
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
