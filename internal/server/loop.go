@@ -97,9 +97,7 @@ func (p *processor) executeBatch(poller *eventloop.Poller) (job eventloop.Job, e
 	} else if !isAlone {
 		p.addJob(nil)
 	}
-	if !poller.IsPinned() {
-		p.yieldToJobs()
-	}
+	p.yieldToJobs()
 	job, p.lastJob = p.lastJob, nil
 	return job, expectsInput
 }

@@ -7,8 +7,6 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
-
-	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
 // loopCount is the CPUs that the process may use.
@@ -23,60 +21,28 @@ const (
 	minGCPercent, maxGCPercent = 100, 800
 )
 
-// The loops are pinned from these loads for each of them on, until half of that. One mount has
-// fewer connections, and its serial callers gain more from a loop that runs their calls itself.
-const minPinnedRequestRate, minPinnedSocketCount = 3000, 16
-
-// TuneRuntime adapts Go's collector and scheduler to the load of s, until ctx ends. It is for a process that only serves.
+// TuneRuntime adapts Go's collector to s, until ctx ends. It is for a process that only serves.
 func (s *Server) TuneRuntime(ctx context.Context) {
-	go func() {
-		percent, isPinned := minGCPercent, false
-		for ticks := time.Tick(time.Second); ; {
-			select {
-			case <-ticks:
-			case <-ctx.Done():
-				return
-			}
-			requestRate := s.requestCount.Swap(0)
-			if os.Getenv("GOGC") == "" {
-				percent = paceCollector(requestRate, percent)
-			}
-			if loopCount == runtime.NumCPU() { // under a CPU quota, the CPUs are other processes' too
-				isPinned = s.updatePinning(requestRate, isPinned)
-			}
+	if os.Getenv("GOGC") == "" {
+		go s.paceCollector(ctx)
+	}
+}
+
+func (s *Server) paceCollector(ctx context.Context) {
+	liveSize, percent := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}, minGCPercent
+	for ticks := time.Tick(time.Second); ; {
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+			return
 		}
-	}()
-}
-
-func (s *Server) updatePinning(requestRate uint64, wasPinned bool) (isPinned bool) {
-	isPinned = needsPinning(int(requestRate), int(s.socketCount.Load()), loopCount, wasPinned)
-	if isPinned {
-		runtime.GOMAXPROCS(loopCount + max(loopCount/2, 2))
+		metrics.Read(liveSize)
+		// A change stops the world, so small ones are not made.
+		if target := computeGCPercent(s.requestCount.Swap(0), liveSize[0].Value.Uint64()); target > percent*3/2 || target < percent*2/3 || target == minGCPercent && percent != target {
+			percent = target
+			debug.SetGCPercent(percent)
+		}
 	}
-	s.loops.SetPinned(isPinned)
-	if wasPinned && !isPinned {
-		runtime.GOMAXPROCS(loopCount)
-	}
-	return isPinned
-}
-
-func needsPinning(requestRate, socketCount, loopCount int, isPinned bool) bool {
-	if isPinned {
-		requestRate, socketCount = 2*requestRate, 2*socketCount
-	}
-	return loopCount > 1 && requestRate >= minPinnedRequestRate*loopCount && socketCount >= max(minPinnedSocketCount*loopCount, 4*protocol.MaxSecondaryCount)
-}
-
-// paceCollector returns the collector's new percentage.
-func paceCollector(requestRate uint64, percent int) int {
-	liveSize := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	metrics.Read(liveSize)
-	// A change stops the world, so small ones are not made.
-	if target := computeGCPercent(requestRate, liveSize[0].Value.Uint64()); target > percent*3/2 || target < percent*2/3 || target == minGCPercent && percent != target {
-		debug.SetGCPercent(target)
-		return target
-	}
-	return percent
 }
 
 func computeGCPercent(requestRate, liveSize uint64) int {

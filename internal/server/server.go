@@ -70,7 +70,7 @@ type Server struct {
 	waitingDescriptorCount atomic.Int64 // see task.exchangeToken
 	loops                  *eventloop.Group
 	streamExecutors        sync.Pool     // see tryAnswerOnStream
-	requestCount           atomic.Uint64 // that the loops have received; see TuneRuntime
+	requestCount           atomic.Uint64 // that the loops have received; see paceCollector
 	secondaries            secondaryBudget
 
 	// mu guards volumes and findRights, and orders each WaitGroup's Add before its Wait.

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -188,48 +187,4 @@ func TestSenderWaitsForRoomUntilClose(t *testing.T) {
 	require.NoError(t, err)
 	socket.Close()
 	require.ErrorIs(t, <-result, net.ErrClosed)
-}
-
-// affinityProcessor reports the CPUs of each batch's thread.
-type affinityProcessor struct {
-	echoProcessor
-	results chan unix.CPUSet
-}
-
-func (p *affinityProcessor) ProcessBatch(poller *Poller, sockets []*Socket) (Job, bool) {
-	p.results <- readAffinity(p.t)
-	return p.echoProcessor.ProcessBatch(poller, sockets)
-}
-
-func readAffinity(t *testing.T) (cpus unix.CPUSet) {
-	assert.NoError(t, unix.SchedGetaffinity(0, &cpus))
-	return cpus
-}
-
-func TestPinnedLoopsHaveDistinctCPUsAndTheirJobsAll(t *testing.T) {
-	all, results, jobResults := readAffinity(t), make(chan unix.CPUSet, 1), make(chan unix.CPUSet, 1)
-	loopCount := min(all.Count(), 3) + 1
-	group := NewGroup(loopCount, func() Processor {
-		return &affinityProcessor{echoProcessor{t: t, wait: func() { jobResults <- readAffinity(t) }}, results}
-	})
-	defer group.Close()
-	peers := make([]*os.File, loopCount)
-	for index := range peers {
-		_, peers[index] = connectSocket(t, group.AddSocket)
-	}
-	for _, isPinned := range []bool{true, true, false, true} {
-		group.SetPinned(isPinned)
-		pinned := map[unix.CPUSet]bool{}
-		for index, peer := range peers {
-			require.NoError(t, exchangeByte(peer, 1))
-			require.Equal(t, all, <-jobResults)
-			if cpus := <-results; isPinned && index < all.Count() {
-				require.Equal(t, 1, cpus.Count())
-				require.False(t, pinned[cpus], "two loops have one CPU")
-				pinned[cpus] = true
-			} else {
-				require.Equal(t, all, cpus)
-			}
-		}
-	}
 }

@@ -44,9 +44,6 @@ type loop struct {
 	isStopped atomic.Bool
 	done      chan struct{}
 
-	requestedCPU atomic.Int32 // one more than an index into the usable CPUs, or zero; see SetPinned
-	pinning      pinning
-
 	// isVacant is true while no goroutine has the loop. Whoever clears it has the loop.
 	isVacant atomic.Bool
 	// standbyFile is an epoll instance in Go's poller. It watches the loop's, for one event, from each vacation on.
@@ -112,18 +109,16 @@ func (l *loop) run() {
 		if l.expectsInput = false; len(l.batch) == 0 {
 			continue
 		}
-		l.setPinning(l.requestedCPU.Load())
 		var job Job
 		job, l.expectsInput = l.processor.ProcessBatch(l.poller, l.batch)
 		switch {
 		case job == nil:
-		case l.poller.isPinned, len(l.poller.requeued) > 0: // no event would wake a successor for those
+		case len(l.poller.requeued) > 0: // no event would wake a successor for those
 			go job.Run()
 		case !l.runWhileVacant(job):
 			return
 		}
 	}
-	l.setPinning(0)
 	l.processor.Close()
 	_ = l.standbyFile.Close()
 	close(l.done)

@@ -36,7 +36,6 @@ type Poller struct {
 	events          [MaxEventCount]unix.EpollEvent
 	timeout         unix.Timespec
 	batch, requeued []*Socket
-	isPinned        bool
 }
 
 // NewPoller returns a Poller without sockets.
@@ -190,11 +189,7 @@ func (p *Poller) waitForEvents(timeout time.Duration) []unix.EpollEvent {
 		if timeout > 0 {
 			p.timeout, limit = unix.NsecToTimespec(int64(timeout)), &p.timeout
 		}
-		if p.isPinned {
-			count, _, errno = unix.Syscall6(unix.SYS_EPOLL_PWAIT2, uintptr(p.descriptor), uintptr(unsafe.Pointer(&p.events)), MaxEventCount, uintptr(unsafe.Pointer(limit)), 0, 0)
-		} else {
-			count, errno = blocking.Syscall6(unix.SYS_EPOLL_PWAIT2, uintptr(p.descriptor), uintptr(unsafe.Pointer(&p.events)), MaxEventCount, uintptr(unsafe.Pointer(limit)), 0, 0)
-		}
+		count, errno = blocking.Syscall6(unix.SYS_EPOLL_PWAIT2, uintptr(p.descriptor), uintptr(unsafe.Pointer(&p.events)), MaxEventCount, uintptr(unsafe.Pointer(limit)), 0, 0)
 	}
 	switch {
 	case errno == 0:
