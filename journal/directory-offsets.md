@@ -84,3 +84,5 @@ million, since a window had room for 1.1 million.
 
 The first reply now takes 6.1 s on that disk, whose limit for 13,500 random reads is 5.6 s. The local time is 0.06 s, so the aim of twice that is missed.
 No call failed, and unrelated ones took at most 7 ms (one run, on four busy CPUs).
+
+Through a mount, a million cached names take 1.2 s and four million 5.3 s, or 0.56 and 2.2 s once they are sorted. The local times are 0.28 and 1.1 s (one run, on the same CPUs).

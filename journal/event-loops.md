@@ -153,7 +153,7 @@ The same guest, on a quiet host. `perf` on the server's 16 vCPUs, and a build th
 A ping takes 20 µs there, and a `stat` costs more through its 700 bytes of reply as well as its four system calls. A branch-free varint encoder gained nothing measurable, and was not kept.
 
 **The p99 is loops that lose their CPU.** In 2.5 s at 200,000 calls/s, steps of over 0.6 ms added up to 1.9 s, 5% of the loops' time. They took up to 9 ms, and hit lookups, sends and receives in proportion
-to their share of the CPU time. With 10 ms of stolen time they were still 1.0 s, and with 13 loops 0.3 s. So the kernel leaves two threads on one CPU. Waiting for a P after a yield added 0.3 to 0.5 s, and vacant loops 5 ms.
+to their share of the CPU time. With 10 ms of stolen time they were still 1.0 s, and with 13 loops 0.3 s. The guess was that the kernel leaves two loops on one CPU. Waiting for a P after a yield added 0.3 to 0.5 s, and vacant loops 5 ms.
 
 | One run each; p50 and p99 of reads, ms | 100,000 calls/s | 200,000 | 200,000 without mutations |
 |---|---|---|---|
@@ -164,7 +164,22 @@ to their share of the CPU time. With 10 ms of stolen time they were still 1.0 s,
 | That with 24 Ps, which loops keep, and no yield | 0.15; 0.74 | 0.30; 8.3 | 0.22; 6.5 |
 | The same with 13 loops | 0.14; 0.72 | 0.25; 6.2 | 0.21; 5.5 |
 
-So from 3,000 requests a second for each CPU, with hundreds of connections, each loop is **pinned**: it has a thread and a CPU, keeps its P, and neither yields nor vacates. The process then has half as many Ps again.
+**Pinning did not confirm that guess.** In 4550f22a each loop of a busy server had a thread and a CPU, kept its P, and neither yielded nor vacated, beside 8 further Ps. The commit
+"Remove the pinning of loops" took it out again. Three alternating runs of 2 s; the host withheld CPUs during the first.
+
+| | 06d6d31 | Pinned | Not pinned (kept) |
+|---|---|---|---|
+| Render mix, 1,000 calls/s | 103, 124, 133 | 234, 286, 267 | 226, 262, 277 |
+| Its µs per call | 109, 100, 96 | 63, 56, 59 | 61, 56, 54 |
+| p99 at 100,000 calls/s, ms | 52, 21, 16 | 3.1, 0.88, 0.70 | 2.7, 0.89, 0.87 |
+| p50 at 200,000 | | 1.3, 0.23, 0.25 | 2.5, 0.65, 0.50 |
+| p99 at 200,000 | | 31, 17, 6.9 | 19, 9.8, 6.7 |
+| p99 at 250,000 | | 43, 34, 29 | |
+| All misses, 1,000 calls/s | 118, 153, 158 | 90, 114, 113 | 91, 160, 163 |
+| One caller's miss, p50 in µs | 60, 60, 55 | 63, 60, 57 (too few calls to pin) | |
+
+So something else takes those CPUs too, and a pinned loop cannot move. Next: trace the scheduler's switches during the stalls, and let an idle loop take a stalled one's connections.
+At 55 µs a call, 250,000 calls/s use 86% of 16 vCPUs, where even 16 ideal queues have a p99 near 2 ms. **The targets for the CPU time and the p99 are missed.**
 
 ## What the loops answer
 
@@ -174,5 +189,10 @@ paths through directories that the server had not (1.7%), listings (1.2%) and fi
 - **Symlinks** are answered now. A target outside the inode may need the disk, so it must have been read in the last 4 to 8 s.
 - **So is a name below a directory that does not exist,** which every include path produces.
 - **Page reads are not.** 720 of 738 exceeded 32 KiB, and a loop that encrypted those would delay its other connections.
-- **An absent name no longer switches credentials.** On 16 vCPUs the six system calls and the freeing of their credentials were about a quarter of a miss. The loop opens "directory/." as the user, and the goroutine
+- **An absent name no longer switches credentials.** On 16 vCPUs the six system calls and the freeing of their credentials were about a quarter of a miss, by their share of a profile. All misses took 113 to 118 µs before, and 90 with this, in different sessions. The loop opens "directory/." as the user, and the goroutine
   looks the name up with privilege. Looking it up first, and then trying the loop again, would have let the time of an `EACCES` show whether the name exists.
+
+## New calls during a restart
+
+Not improved, and not measured at full size again: that run did not end within the 150 s that it was given. With 500 clients and a million handles on four busy CPUs, the p99 was 36 ms after
+a kill and 289 ms after a power loss, and 3 and 10 ms without the first second. So cold caches may matter as much as the number of clients.

@@ -39,3 +39,17 @@ Tokens do not reach the disk's queue. With the fair queue alone, 64 threads of o
 - The first version compared with the best single sample. One of 2,657 calls/s on a disk that gives 2,330 then kept the depth at 200. It now takes the median of three, and tries each halving twice.
 - Doubling first and halving last once left the disk at 40%, presumably because the rate rose during the search. The search now ends with the increase, in steps of a half: a doubling from 12 to 25 made the other user's miss take 15 ms.
 - A single disk with one read at a time still gives 2.8 times in the simulation, since the limit is at least 2.
+
+## Results
+
+32 EPYC vCPUs that the mounts, the server and a simulated disk (12 parallel reads of 5 ms) share. One user floods from 8 hosts with 64 threads each. Cells have another user's
+medians in ms, from 4 s after the flood began: 06d6d31, and then this design. One run each, on a host that withheld CPUs.
+
+| Flood | `stat` | Listing | Create and unlink | Miss | The flood's calls/s |
+|---|---|---|---|---|---|
+| None | 0.46; 0.69 | 1.8; 1.9 | 4.6; 3.8 | 6.0; 6.3 | |
+| Misses | 41; 0.63 | 123; 1.5 | 525; 4.2 | 105; 8.0 | 2,316; 2,061 |
+| Creates and unlinks | 0.73; 0.76 | 1.5; 1.8 | 6.5; 5.3 | 6.2; 6.4 | 967; 1,481 |
+| Cached `stat` | 6.8; **1.9** | 16; **8.2** | 34; **17** | 17; 10 | 45,000; 62,000 |
+
+The last row misses the aim of twice. The flood's own mounts then use the same CPUs, and the two causes were not separated. On four busy CPUs, a flood of misses slowed the other's miss 1.1 to 2.5 times.
