@@ -3,6 +3,17 @@
 In 06d6d31 most calls on one file held its lock across their flush, so it took one call for each flush. 1,000 lockers took 420 shared locks a second, against 5,800 with
 a file each. [recovery.md](../docs/design/recovery.md#hot-files) describes the result.
 
+One run on four shared CPUs, with 20 mounts and a disk on which a create and an unlink take 3.6 ms together. The figures of 06d6d31 are from an earlier run.
+
+| A second | 06d6d31 | Now | Log flushes for each, now |
+|---|--:|--:|--:|
+| 1,000 lockers: `LOCK_SH` and unlock | 424 | 4,514 | 0.03 |
+| `LOCK_EX` and unlock | 279 | 629 | 1.0 |
+| An `O_EXCL` lock file, retried every 100 ms | 21 | 49 | |
+| Create and unlink: with the listers in that directory ÷ elsewhere | 0.93 with 10 mounts, 0.29 with 100 | 0.95 with 20 | |
+
+An exclusive lock now costs its one flush and the holder's round trips, and so misses the target of 1,500 on that disk.
+
 ## Shared locks
 
 A change is applied before its flush. A later grant follows it in the log. A failed attempt or a test logs nothing, but has seen the change, and after a crash a third client

@@ -32,6 +32,15 @@ A fixed piece of 256 KiB would limit a disk with a latency of 5 ms to 100 MiB/s.
 converges to 4 ms of a disk that is limited by its rate, and grows to fill one that is limited by its latency (`TestPieceSizeFillsTheDiskButNotItsQueue`, a model). The limits on
 unsynced bytes then only share the disk: 16 MiB for a user, and 32 MiB for the volume. The two changes were not measured separately.
 
+One run on four shared CPUs, beside the earlier figures from an idle machine:
+
+| 20 writers, a disk of 200 MiB/s | 06d6d31 | The limit of 8 MiB | Now |
+|---|--:|--:|--:|
+| Another mount's create and unlink, p50 in ms | 417 | 98 | 20 |
+| The same, mirrored | 580 | 227 | 53 |
+| The writers' files of 20 MiB a second | 7.8 | 6.7 | 7.1 |
+| The same, mirrored | 3.3 | 3.3 | 4.9 |
+
 ## What was found on the way
 
 - A session's replays all have one request ID, by which recovery pairs intents and outcomes. Two pending ones would have been confused, so a replay waits for its sync.
