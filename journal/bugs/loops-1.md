@@ -1,6 +1,6 @@
 # loops-1: calls timed out in a full-size pause storm on starved CPUs
 
-State: fixed
+State: open
 
 ## Found by
 
@@ -37,11 +37,20 @@ in which only the server starves.
   A goroutine that ran late itself overwrote a later time with its own. And a mutation that was answered "late" failed on a path of its own.
   Extending calls by the whole delay was tried too, and removed: a pause that ends after 24 s would then break the bound of 30 s.
   A call that had outlasted the delay had no credit left, so it now starts again from the end of the excuse.
-- **The first configuration still does not pass.** Its last run had no `ETIMEDOUT`, and a nearly idle server. But the one process of all clients left some without a ping for a whole lease,
-  so their sessions ended, and a call gave `EIO` as documented. That needs a generator in several processes.
+- With the server and the clients on two CPUs each, ticks were on time while readers waited for 37 s, since a timer's goroutine passes Go's global queue. A probe now measures that
+  queue. That configuration failed before the probe, and passed its one run with it.
+- **The first configuration has not passed, so the bug stays open.** One run had no `ETIMEDOUT`, but the one process of all clients left some without a ping for a whole lease, so a call gave
+  `EIO` as documented. The last was stopped after 210 s, in which no call had expired. It probably needs a generator in several processes.
 - The server once had two Ps for each CPU, with which `rpc.IsSaturated` noticed a queue later. That was not the cause.
 
 ## Test
 
-`TestCallsThatWaitForATokenHaveNoGoroutineAndBlockNoReader` and `TestTurnsAreShortWhileManyConnectionsWait` in `internal/server`, and the two tests of `OwnDelay` in
+`TestCallsThatWaitForATokenHaveNoGoroutineAndBlockNoReader` and `TestTurnsAreShortWhileManyConnectionsWait` in `internal/server`, and the three tests of `OwnDelay` in
 `internal/mount/client`. The bound on yields has only the storm.
+No test shows reliably what remains.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Outages and slow links | error or delay | One process has thousands of sessions with 256,000 calls in flight, and about one CPU, as the load generator can | A session can miss its lease, and its calls then give `EIO` | Give the clients CPUs of their own |
