@@ -166,6 +166,31 @@ The second design as it first landed, against 06d6d31, with the other changes of
 
 The whole series took 0.69 of the CPU time. Two cases lost. A read of 1 MiB took 1.39 ms instead of 1.21, since the threads of its parts no longer polled; they now do again. And 32 callers on 20 CPUs made 16,000 `stat` calls a second through the mount, against 23,000 in an earlier series. That led to the second program.
 
+With the later changes, and the other work of that day. **The host withheld the CPUs for up to 34 s in a run.** The script's timeout also cost 06d6d31 one run of the six jobs, so both of its times stand here. Milliseconds, on five CPUs.
+
+| Job | Mount: 06d6d31 | Workers | Ratio | `nelfs run`: 06d6d31 | Workers | Ratio |
+|---|--:|--:|--:|--:|--:|--:|
+| Build | 1,680, 1,760 | 1,290 (1,170–1,460) | 0.75 | 1,060, 1,180 | 866 (851–984) | 0.77 |
+| Import | 1,990, 2,170 | 1,200 (1,090–1,270) | 0.58 | 1,070, 1,200 | 1,000 (853–1,040) | 0.88 |
+| Render | 972, 1,140 | 630 (560–712) | 0.60 | 580, 611 | 537 (529–555) | 0.90 |
+| Git | 1,080, 1,040 | 860 (810–871) | 0.81 | 822, 1,010 | 790 (784–825) | 0.86 |
+| Copy | 951, 935 | 697 (676–784) | 0.74 | 852, 978 | 761 (638–808) | 0.83 |
+| Extract | 779, 786 | 504 (466–572) | 0.64 | 659, 735 | 532 (497–544) | 0.76 |
+| Import, with 100 µs added | 2,270 (1,920–2,740) | 1,600 (1,490–1,730) | 0.70 | 1,700 (1,680–1,780) | 1,380 (1,240–1,410) | 0.81 |
+
+On 20 CPUs, with 12 for the server:
+
+| | 06d6d31 | Workers | Signals under the lock |
+|---|--:|--:|--:|
+| 16 interpreters through the mount, ms | 1,119 (929–1,184) | 574 (535–682) | 716, 547 |
+| 32 of them | 1,408 (1,237–1,707) | 1,373 (1,180–1,726) | 4,189, 3,706 |
+| 16 under `nelfs run` | 596 (545–647) | 433 (404–503) | 388 |
+| 32 of them | 1,021 (946–1,106) | 901 (827–1,184) | 1,028 |
+| 32 callers' `stat` through the mount, calls/s | 22,000 | 29,000 | 22,000 |
+| The same under `nelfs run` | 97,000 | 90,000 | 90,000 |
+
+So the second program stays. The targets of 0.5 and 0.55 are missed, and those for 32 callers by far. A single caller's loop under `nelfs run` is slower than with the channel: 116 µs for a `stat` against 84 in an earlier series, and 469 for an open against 299. A read of 1 MiB took 1.49 ms (1.25–1.73) against 1.17 and 1.35, so that loss may remain.
+
 ## What stands in the way
 
 - **The round trip** is 40% of a call under `nelfs run`, and five times a bare one. No part of it exceeds a sixth.
