@@ -221,3 +221,7 @@ Together they reached 210,000 calls/s. Each made about 160 validations a second,
 
 The last workers of each launch and of the compile were on workstations that had lost half of their CPU time. `show0`'s primary had lost 55 to 60%, so its workers loaded four times as slowly as the others': every
 cached call waits for a validation there. Its publish is therefore no measure of the log. The `software` primary executed 1% of the launch's calls, and sent 6 MiB/s, where the first run had 151.
+
+### Against 06d6d31
+
+**The question.** How many times as fast as 06d6d31 are the phases on the same machines? The two runs above had no baseline, and their machines differed by more than many of the changes did.
