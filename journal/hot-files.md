@@ -3,7 +3,14 @@
 In 06d6d31 most calls on one file held its lock across their flush, so it took one call for each flush. 1,000 lockers took 420 shared locks a second, against 5,800 with
 a file each. [recovery.md](../docs/design/recovery.md#hot-files) describes the result.
 
-One run on four shared CPUs, with 20 mounts and a disk on which a create and an unlink take 3.6 ms together. The figures of 06d6d31 are from an earlier run.
+Three alternating runs on 10 vCPUs, beside other benchmarks as in [publish.md](publish.md), with 1,000 lockers on 20 mounts. Median (range).
+
+| Locks and unlocks a second | 06d6d31 | Now |
+|---|--:|--:|
+| `LOCK_SH` | 247 (209–247) | 5,247 (4,328–5,936) |
+| `LOCK_EX` | 153 (136–172) | 452 (341–474) |
+
+One run on four shared CPUs, with a disk on which a create and an unlink take 3.6 ms together. Its figures of 06d6d31 are from an earlier run.
 
 | A second | 06d6d31 | Now | Log flushes for each, now |
 |---|--:|--:|--:|

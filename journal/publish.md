@@ -23,6 +23,16 @@ took up to half of both servers' time. So the question is how the phase depends 
 | Pooled buffers | A batch was grown, and cloned for the standby. Each intent's encoding was new | Buffers come from pools by size, and the sender shares the log's |
 | No token during the intent's flush | 512 mutations for each round trip | On a mirrored volume they take half of the descriptor reserve instead, which is about 2,000 more |
 
+06d6d31 against all changes together, on a virtual machine with 32 vCPUs: three alternating runs, median (range). All three servers and the sessions shared 16 vCPUs, with
+disks in memory, while two other benchmarks ran on the rest. The host took 1 to 28 s of CPU time from the old runs, and 15 to 105 s from the new.
+
+| Mirrored | 06d6d31 | Now |
+|---|--:|--:|
+| `TestPublish`, first round, 30 ms; s | 14.7 (14.0–17.3) | 3.9 (3.8–4.9) |
+| `TestMirroredMutationRate`, no delay; mutations/s | 8,660 (8,541–9,299) | 14,101 (13,773–16,289) |
+
+The rate misses its target of 30,000. The primary alone took 400 to 450 µs of CPU time for each mutation, which makes about 55 system calls. The unmirrored rate was not measured.
+
 On four shared CPUs, with disks in memory; three rounds of one run each, in seconds. These only steered the work.
 
 | Delay | Before | + readers | + tokens | + overlap | + parallel apply and pools | + the intent's token |

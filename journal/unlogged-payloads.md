@@ -32,14 +32,16 @@ A fixed piece of 256 KiB would limit a disk with a latency of 5 ms to 100 MiB/s.
 converges to 4 ms of a disk that is limited by its rate, and grows to fill one that is limited by its latency (`TestPieceSizeFillsTheDiskButNotItsQueue`, a model). The limits on
 unsynced bytes then only share the disk: 16 MiB for a user, and 32 MiB for the volume. The two changes were not measured separately.
 
-One run on four shared CPUs, beside the earlier figures from an idle machine:
+Three alternating runs of 7 s on 6 vCPUs, beside other benchmarks as in [publish.md](publish.md). Median (range).
 
-| 20 writers, a disk of 200 MiB/s | 06d6d31 | The limit of 8 MiB | Now |
-|---|--:|--:|--:|
-| Another mount's create and unlink, p50 in ms | 417 | 98 | 20 |
-| The same, mirrored | 580 | 227 | 53 |
-| The writers' files of 20 MiB a second | 7.8 | 6.7 | 7.1 |
-| The same, mirrored | 3.3 | 3.3 | 4.9 |
+| 20 writers, a disk of 200 MiB/s | 06d6d31 | Now |
+|---|--:|--:|
+| Another mount's create and unlink, p50 in ms | 466 (412–480) | 20 (20–26) |
+| The same, mirrored | 649 (582–805) | 53 (52–57) |
+| The writers' files of 20 MiB a second | 7.9 (6.3–8.4) | 6.0 (5.7–6.4) |
+| The same, mirrored | 3.0 (2.9–4.0) | 4.6 (4.4–5.0) |
+
+**Unmirrored writers lose 24%.** The other mount completes 20 times as many flushes on the same disk, and the disk is idle between rounds. Which of those costs more is not known.
 
 ## What was found on the way
 
