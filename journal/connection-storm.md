@@ -1,6 +1,6 @@
 # 4,000 clients connect at once
 
-docs/reference/server-benchmarks.md has the current figures.
+docs/reference/performance.md has the current figures.
 
 ## A starved server
 

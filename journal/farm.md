@@ -225,3 +225,30 @@ cached call waits for a validation there. Its publish is therefore no measure of
 ### Against 06d6d31
 
 **The question.** How many times as fast as 06d6d31 are the phases on the same machines? The two runs above had no baseline, and their machines differed by more than many of the changes did.
+
+**The answer.** For half of the workers, the launch is 5.3 to 5.9 times as fast, the compile 3.4 to 5.0 and the load 3.7 to 3.8. **For the last worker it is only 1.3 to 3.2 times**, against a target of 5.
+f61541b, 06d6d31 and f61541b again, in that order, with 1 MiB of libraries. Every result was right. These machines were the busiest so far: hypervisors took 12 to 25% of the median workstation's
+CPU time, 60 to 78% of the worst one's, and up to 52% of the `software` primary's. A bare round trip took 2.2 to 2.4 ms, and all 13 servers gave 309,000 to 345,000 requests/s.
+
+| Seconds: 50%; 90%; last | 06d6d31 | f61541b, first | f61541b, second | Limit, 13 servers |
+|---|--:|--:|--:|--:|
+| Launch | 135; 144; 159 | 25.3; 38.8; 78.3 | 22.9; 28.2; 49.8 | 11.6 to 12.9 |
+| Compile | 79.9; 83.6; 90.1 | 23.7; 30.2; 67.5 | 15.9; 21.1; 50.4 | 7.9 to 9.1 |
+| Load | 15.3; 18.8; 20.2 | 4.05; 4.75; 11.8 | 4.15; 5.13; 8.96 | 1.7 to 2.7 |
+| Publish | 12.8; 14.1; 14.3 | 10.5; 11.0; 11.3 | 8.82; 9.47; 9.67 | 1.5 to 2.4 |
+| Total | 243; 260; 283 | 63.5; 84.8; 169 | 51.8; 63.9; 119 | 22.7 to 26.5 |
+
+| Share of CPU time up to the 90%, second run | nelfs | Other | Network | Disk wait | Hypervisor | Idle |
+|---|--:|--:|--:|--:|--:|--:|
+| Launch: the `software` primary | 14% | 11% | 3% | 1% | 36% | 35% |
+| Launch: the median workstation | 22% | 12% | 2% | 0% | 12% | 51% |
+| Launch: the busiest workstation | 25% | 2% | 2% | 0% | 63% | 8% |
+| Publish: the largest show's primary | 27% | 14% | 4% | 2% | 14% | 39% |
+
+Workers waited for servers for 95 to 100% of their time, 20 to 24 ms for a typical read and 107 to 298 ms for the slowest 1%.
+
+**Why the last were last.** In the three reading phases they were on a few workstations that had lost most of their CPU time and had none idle. With 06d6d31 the queue at the server hid those.
+So the mount's CPU time for each call now sets the tail. One worker alone, which ran on such a workstation, took 8.3 and 9.8 s to launch, against 6.4 with 06d6d31; whether that is the machine or the code is not known.
+In the publish they were the mirrored show's, as before. Its gain of 1.3 to 1.5 leaves it at 4.4 to 7.4 times its limit, with its primary over a third idle, so it still waits for something.
+
+The load takes 111 calls instead of 174, since a symlink no longer costs one. The overlapping validations and the weighing of caches were not measured by themselves.

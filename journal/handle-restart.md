@@ -1,7 +1,7 @@
 # Restarting with 8 million open handles
 
 4,000 clients hold 2,000 files each: a million linked files with about eight
-holders, and 100,000 unlinked ones with two. docs/reference/server-benchmarks.md has the current
+holders, and 100,000 unlinked ones with two. docs/reference/performance.md has the current
 figures.
 
 ## The test

@@ -1,6 +1,6 @@
 # One hot server, and sixty small ones
 
-docs/reference/server-benchmarks.md has the current figures.
+docs/reference/performance.md has the current figures.
 
 ## One server
 

@@ -3,7 +3,7 @@
 4,000 clients have 64 calls in flight each, and the server stops for 10 s. A call
 times out after 25 s, so a server that cannot drain about 310,000 calls in 15 s
 turns a pause into errors. The target is normal latency within 5 s.
-docs/reference/server-benchmarks.md has the current figures.
+docs/reference/performance.md has the current figures.
 
 "Idle" figures come from an otherwise idle 32-vCPU virtual machine on a shared
 host, and "busy" ones from the same type at a load average of 100 or more.

@@ -4,7 +4,7 @@
 
 One idle `tail -f` on another machine took a log from 5,700 appends/s to 630, and 24 writers made 670/s together. Above 16 clients with a reference nobody was told of a new size, so `sendfile` and `copy_file_range` silently stopped early. A client that had only looked the file up counted among those 16.
 
-All figures are from a busy machine, with every mount on the server's CPUs. [server-benchmarks.md](../docs/reference/server-benchmarks.md) has the last ones.
+All figures are from a busy machine, with every mount on the server's CPUs. [server-figures.md](server-figures.md) has the last ones.
 
 ## Who is told
 

@@ -1,6 +1,6 @@
 // Package scale_test runs one real server against thousands of generated
 // clients. The tests assert correctness only and log their figures. They run at
-// a small size unless -full is given; docs/reference/server-benchmarks.md has the results.
+// a small size unless -full is given; docs/reference/performance.md has the results.
 package scale_test
 
 import (
