@@ -91,6 +91,20 @@ func TestOneMachineWithKilledPrimary(t *testing.T) {
 	require.Equal(t, "server1", publish.Fault.Server)
 }
 
+func TestRollingRestartFailsNoCall(t *testing.T) {
+	run := install(t).runFarm(t, "--servers", "3", "--mounts", "2", "--phases", "publish", "--frames", "20", "--fault", "restart", "--fault-duration", "0s", "--json")
+	require.Zero(t, run.exitCode, run.stderr)
+	require.Contains(t, run.stderr, "Every result was right.")
+	var measured report.Report
+	require.NoError(t, json.Unmarshal([]byte(run.stdout), &measured))
+	restarts := measured.Phases[0].Fault.Restarts
+	require.Len(t, restarts, 3)
+	for index, restart := range restarts {
+		require.Equal(t, fmt.Sprint("server", index), restart.Server)
+		require.Positive(t, restart.Stopped)
+	}
+}
+
 // The executable that is measured here adds a line to the shared log whenever a worker starts.
 func TestSeparateHostsDetectWrongResult(t *testing.T) {
 	installed := install(t)

@@ -14,7 +14,7 @@ import (
 // injectFault kills or pauses this host's server at the peak of a phase that began at start,
 // and returns when it serves again. It returns nil unless the options select this host and phase.
 func (h *host) injectFault(ctx context.Context, phase workload.Phase, start time.Time) (*report.Fault, error) {
-	if h.Fault == "" || h.FaultPhase != string(phase) || h.name != cmp.Or(h.FaultServer, h.getServer(h.listReplicas()[h.FaultVolume][0]).GetName()) {
+	if h.Fault == "" || h.Fault == FaultRestart || !h.isFaultPhase(phase) || h.name != cmp.Or(h.FaultServer, h.getServer(h.listReplicas()[h.FaultVolume][0]).GetName()) {
 		return nil, nil
 	}
 	if err := sleepUntil(ctx, start.Add(h.estimatePeak(phase))); err != nil {

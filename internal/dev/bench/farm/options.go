@@ -24,6 +24,9 @@ const (
 	InterfaceMount = "mount"
 	FaultKill      = "kill"
 	FaultPause     = "pause"
+	FaultRestart   = "restart"
+	// AllPhases is a value of Settings.FaultPhase.
+	AllPhases = "all"
 )
 
 // DefaultPort is the first of the four ports of a server host. It is not that
@@ -110,8 +113,8 @@ func (o *Options) validate() error {
 		errs = append(errs, fmt.Errorf("expected a positive --probe-duration and --phase-timeout, and no negative --fault-duration, got %v, %v and %v", o.ProbeDuration, o.PhaseTimeout, o.FaultDuration))
 	}
 	if o.Fault != "" {
-		errs = append(errs, checkChoice("--fault", o.Fault, FaultKill, FaultPause),
-			checkChoice("--fault-phase", o.FaultPhase, o.Phases...), checkChoice("--fault-volume", o.FaultVolume, workload.Volumes...))
+		errs = append(errs, checkChoice("--fault", o.Fault, FaultKill, FaultPause, FaultRestart),
+			checkChoice("--fault-phase", o.FaultPhase, append(slices.Clone(o.Phases), AllPhases)...), checkChoice("--fault-volume", o.FaultVolume, workload.Volumes...))
 	}
 	if o.FaultServer != "" {
 		cluster := localcluster.Cluster{Settings: localcluster.Settings{Servers: o.ServerCount}}
@@ -173,6 +176,10 @@ func (s *Settings) encode() string {
 // listPhases returns the selected phases, in the job's order.
 func (s *Settings) listPhases() []workload.Phase {
 	return slices.DeleteFunc(slices.Clone(workload.Phases), func(phase workload.Phase) bool { return !slices.Contains(s.Phases, string(phase)) })
+}
+
+func (s *Settings) isFaultPhase(phase workload.Phase) bool {
+	return s.FaultPhase == AllPhases || s.FaultPhase == string(phase)
 }
 
 func (s *Settings) listWorkstations() []string {

@@ -197,10 +197,13 @@ func (h *host) runPhase(ctx context.Context, phase workload.Phase, workers []*wo
 			record.Workers[index], times[index] = measured, outcome.Elapsed
 		})
 	}
-	group.Wait()
-	if record.Fault, err = h.injectFault(ctx, phase, start); err != nil {
+	if record.Fault, err = h.restartServers(ctx, phase, start); err == nil && record.Fault == nil {
+		record.Fault, err = h.injectFault(ctx, phase, start)
+	}
+	if err != nil {
 		return start, report.Finishes{}, err
 	}
+	group.Wait()
 	allTimes, err := barrier.Exchange(h.member, times)
 	if err != nil {
 		return start, report.Finishes{}, err

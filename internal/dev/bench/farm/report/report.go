@@ -80,12 +80,24 @@ type Host struct {
 	ControlCount float64 `json:"control_request_count,omitzero"`
 }
 
-// Fault is a kill or a pause of a server.
+// Fault is a kill or a pause of a server, or a restart of all.
 type Fault struct {
 	Kind     string        `json:"kind"`
 	Server   string        `json:"server"`
 	Start    time.Duration `json:"start_ns"`
 	Duration time.Duration `json:"duration_ns"`
+	// RunningCount is the workers that had not finished at Start. AddPhase sets it.
+	RunningCount int       `json:"running_worker_count"`
+	Restarts     []Restart `json:"restarts,omitempty"`
+}
+
+// Restart is one step of a rolling restart. Start counts from the start of the phase, and the other times from Start.
+type Restart struct {
+	Server  string        `json:"server"`
+	Start   time.Duration `json:"start_ns"`
+	Stopped time.Duration `json:"stopped_ns"`
+	Ready   time.Duration `json:"ready_ns"`
+	InSync  time.Duration `json:"in_sync_ns"`
 	// RunningCount is the workers that had not finished at Start. AddPhase sets it.
 	RunningCount int `json:"running_worker_count"`
 }
@@ -192,8 +204,14 @@ func (r *Report) AddPhase(records Records) {
 	failed, _ := splitWorkers(workers, func(worker Worker) bool { return worker.HasFailed })
 	phase.FailedCount = len(failed)
 	if phase.Fault != nil {
-		running, _ := splitWorkers(workers, func(worker Worker) bool { return worker.Elapsed > phase.Fault.Start })
-		phase.Fault.RunningCount = len(running)
+		countRunning := func(at time.Duration) int {
+			running, _ := splitWorkers(workers, func(worker Worker) bool { return worker.Elapsed > at })
+			return len(running)
+		}
+		phase.Fault.RunningCount = countRunning(phase.Fault.Start)
+		for index, restart := range phase.Fault.Restarts {
+			phase.Fault.Restarts[index].RunningCount = countRunning(restart.Start)
+		}
 	}
 	last, first := splitWorkers(workers, func(worker Worker) bool { return worker.Elapsed > phase.P90 })
 	typical := computeMean(first)

@@ -126,6 +126,10 @@ func (r *Report) writeTails(table io.Writer) {
 		fmt.Fprintf(table, "%s: %s. %s.\n", phase.Name, phase.Tail.Cause, phase.Tail.Evidence)
 		if fault := phase.Fault; fault != nil {
 			fmt.Fprintf(table, "%s: %s of %s at %s s, for %v, while %d workers were running.\n", phase.Name, fault.Kind, fault.Server, formatSeconds(fault.Start), fault.Duration, fault.RunningCount)
+			for _, restart := range fault.Restarts {
+				fmt.Fprintf(table, "  %s at %s s, with %d workers: stopped after %s s, ready after %s s, in sync after %s s.\n", restart.Server,
+					formatSeconds(restart.Start), restart.RunningCount, formatSeconds(restart.Stopped), formatSeconds(restart.Ready), formatSeconds(restart.InSync))
+			}
 		}
 	}
 }
