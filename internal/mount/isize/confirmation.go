@@ -18,30 +18,41 @@ const (
 	ObserveAgain
 )
 
-// ChooseAction returns what gives the kernel the observed size, and resetCount, for RecordConfirmation.
-func (s *Model) ChooseAction(observed Observation) (Action, uint64) {
+// Attempt is the state of a Model before the kernel gets a size. RecordConfirmation compares it with the state afterwards.
+type Attempt struct {
+	resetCount uint64
+	mayBeReset bool // by an earlier reply, which the kernel may apply after that size
+}
+
+// BeginAttemptLocked returns the argument for RecordConfirmation.
+func (s *Model) BeginAttemptLocked() Attempt { return Attempt{s.resetCount, s.mayBeResetLocked()} }
+
+func (s *Model) mayBeResetLocked() bool { return s.pendingTruncationCount > 0 || s.IsResetPending() }
+
+// ChooseAction returns what gives the kernel the observed size.
+func (s *Model) ChooseAction(observed Observation) (Action, Attempt) {
 	if observed.Attributes == nil {
-		return ObserveAgain, 0
+		return ObserveAgain, Attempt{}
 	}
 	s.nodes.Lock()
 	defer s.nodes.Unlock()
 	size := observed.Attributes.Size
-	limit := s.GetLimitLocked(observed)
+	limit, attempt := s.GetLimitLocked(observed), s.BeginAttemptLocked()
 	s.tail.announceSize(size)
 	switch isCurrent := size <= s.minimum && s.maximum <= limit; {
 	case isCurrent && !s.hasPermissionChange && size > 0 && s.MayHaveUnappliedWriteLocked(s.hasPages):
-		return ExtendSize, s.resetCount
+		return ExtendSize, attempt
 	case isCurrent && s.modifyTime == observed.Attributes.ModifyTime:
-		return KeepSize, s.resetCount
+		return KeepSize, attempt
 	case isCurrent && !s.hasPermissionChange:
-		return DiscardReplies, s.resetCount
+		return DiscardReplies, attempt
 	case s.IsOutdatedLocked(observed):
-		return ObserveAgain, s.resetCount
+		return ObserveAgain, attempt
 	case s.maximum <= limit && !s.hasPermissionChange:
 		s.maximum = max(s.maximum, size) // now, so that a smaller reply during the extension counts as a reset
-		return ExtendSize, s.resetCount
+		return ExtendSize, attempt
 	default:
-		return ReplaceSize, s.resetCount
+		return ReplaceSize, attempt
 	}
 }
 
@@ -58,19 +69,19 @@ func (s *Model) ChooseExtension(observed Observation) bool {
 }
 
 // RecordConfirmation records that i_size was at least attributes.Size, or equal to
-// it if isExact. It returns false if a reply since resetCount may have undone that.
-func (s *Model) RecordConfirmation(attributes *protocol.Attributes, resetCount uint64, isExact bool) bool {
+// it if isExact. It returns false if a reply since attempt may have undone that.
+func (s *Model) RecordConfirmation(attributes *protocol.Attributes, attempt Attempt, isExact bool) bool {
 	s.nodes.Lock()
 	defer s.nodes.Unlock()
 	size := attributes.Size
 	s.maximum = max(s.maximum, size)
 	s.nodes.MarkChangedLocked(s.node) // for HasNewerState
 	s.confirmedAt = s.nodes.GetClock()
-	if s.resetCount != resetCount {
+	if s.resetCount != attempt.resetCount {
 		return false
 	}
 	s.modifyTime = attributes.ModifyTime
-	if s.pendingTruncationCount == 0 && !s.IsResetPending() {
+	if !attempt.mayBeReset && !s.mayBeResetLocked() {
 		s.minimum = max(s.minimum, size)
 	}
 	mayApplyWrite := s.maxWriteEnd > size && monotime.Now()-s.lastWriteTime < ReplyApplyTime
@@ -84,15 +95,15 @@ func (s *Model) RecordConfirmation(attributes *protocol.Attributes, resetCount u
 }
 
 // BeginMinimumSize reports whether i_size may be below the observed size, and nothing has lowered it deliberately since.
-func (s *Model) BeginMinimumSize(observed Observation) (resetCount uint64, isNeeded bool) {
+func (s *Model) BeginMinimumSize(observed Observation) (_ Attempt, isNeeded bool) {
 	s.nodes.Lock()
 	defer s.nodes.Unlock()
 	size := observed.Attributes.Size
 	if size <= s.minimum || observed.Clock != s.observedAt || s.IsTruncating.Load() || s.appendOffsets.truncatedAt > observed.Clock {
-		return 0, false
+		return Attempt{}, false
 	}
 	s.maximum = max(s.maximum, size)
-	return s.resetCount, true
+	return s.BeginAttemptLocked(), true
 }
 
 // BeginObservation returns the clock for an Observation. The caller must exclude other confirmations.

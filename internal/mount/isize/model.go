@@ -100,9 +100,6 @@ func (s *Model) GetClockLocked() uint64 { return max(s.lastWriteAt, s.confirmedA
 // GetMaximumLocked returns the highest size that the kernel may have.
 func (s *Model) GetMaximumLocked() uint64 { return s.maximum }
 
-// GetResetCountLocked returns the argument for RecordConfirmation.
-func (s *Model) GetResetCountLocked() uint64 { return s.resetCount }
-
 // GetKnownAttributesLocked returns the permissions of the latest reply, with the lowest possible size. They are zero after a handoff.
 func (s *Model) GetKnownAttributesLocked() protocol.Attributes {
 	known := s.permissions

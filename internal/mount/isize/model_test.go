@@ -16,11 +16,24 @@ func TestOldReplyDuringExtensionVoidsItsConfirmation(t *testing.T) {
 	s := newTestModel()
 	old, current := &protocol.Attributes{Size: 6000}, &protocol.Attributes{Size: 7500}
 	s.InitializeLocked(old)
-	action, resetCount := s.ChooseAction(Observation{current, s.nodes.GetClock()})
+	action, attempt := s.ChooseAction(Observation{current, s.nodes.GetClock()})
 	require.Equal(t, ExtendSize, action)
 	s.RecordReplyLocked(old, math.MaxUint64)
-	require.False(t, s.RecordConfirmation(current, resetCount, false))
+	require.False(t, s.RecordConfirmation(current, attempt, false))
 	action, _ = s.ChooseAction(Observation{current, s.nodes.GetClock()})
+	require.Equal(t, ExtendSize, action)
+}
+
+// The kernel zeroes i_size at the end of the open, which may follow the extension and precede its confirmation.
+func TestExtensionDuringAnOpenWithTruncationIsRepeated(t *testing.T) {
+	s := newTestModel()
+	truncating, appended := &inode.Handle{ID: 2, Node: s.node}, &protocol.Attributes{Size: 7}
+	s.RecordPendingTruncation(truncating, &Reset{thread: caller.NewThread(0)})
+	action, attempt := s.ChooseAction(Observation{appended, s.nodes.GetClock()})
+	require.Equal(t, ExtendSize, action)
+	s.EndPendingTruncation(truncating)
+	s.RecordConfirmation(appended, attempt, false)
+	action, _ = s.ChooseAction(Observation{appended, s.nodes.GetClock()})
 	require.Equal(t, ExtendSize, action)
 }
 

@@ -38,17 +38,17 @@ func (s *Model) CheckRecalledSize(recalled RecalledSize) (isSuperseded, isCurren
 }
 
 // TakeRecalledSize returns the file's attributes with its recalled size, or nil unless raising i_size to that is a refresh.
-func (s *Model) TakeRecalledSize() (attributes *protocol.Attributes, resetCount uint64) {
+func (s *Model) TakeRecalledSize() (attributes *protocol.Attributes, _ Attempt) {
 	s.nodes.Lock()
 	defer s.nodes.Unlock()
 	recalled := s.recalled
 	s.recalled = RecalledSize{}
 	if recalled.Size == 0 || s.maximum > recalled.Size || s.confirmedAt > recalled.clock || monotime.Now()-recalled.ReceivedAt > maxRecalledSizeAge {
-		return nil, 0
+		return nil, Attempt{}
 	}
 	s.tail.announceSize(recalled.Size)
 	s.maximum = recalled.Size
 	attributes = new(s.node.Attributes)
 	attributes.Size = recalled.Size
-	return attributes, s.resetCount
+	return attributes, s.BeginAttemptLocked()
 }

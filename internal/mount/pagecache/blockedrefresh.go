@@ -42,7 +42,7 @@ func (m *Manager) confirmBlockedRefresh(source *refreshSource) bool {
 		return false
 	}
 	getSize(source.node).RecordPadding(answer.attributes.Size) // the first step may have zeroed the rest of that page
-	return getSize(source.node).RecordConfirmation(&answer.attributes, answer.resetCount, true)
+	return getSize(source.node).RecordConfirmation(&answer.attributes, answer.attempt, true)
 }
 
 // startRefresh runs refreshOpenFile in the background. Each later isize.Observation has at least clock.

@@ -106,6 +106,7 @@ func (m *Manager) TruncateFile(u *upcall.Request, target *inode.Handle, out *fus
 // RecordTruncatingOpen records the successful open with O_TRUNC that has got reply and the handle opened.
 func (m *Manager) RecordTruncatingOpen(u *upcall.Request, opened *inode.Handle, reply *protocol.Reply) {
 	getSize(u.Node).RecordPendingTruncation(opened, isize.NewReset(u))
+	getFile(u.Node).waitForConfirmation()
 	if mayBeResized := m.expectResetByOpen(u, u.Node, reply); mayBeResized || m.hasOtherWriter(opened) {
 		m.scheduleRefreshAfter(u.Node, 0)
 	}

@@ -28,12 +28,12 @@ func (m *Manager) NoteRecalledSize(file protocol.FileID, size uint64) {
 func (m *Manager) applyRecalledSize(file *inode.Node) (isApplied bool) {
 	getFile(file).confirmMu.Lock()
 	defer getFile(file).confirmMu.Unlock()
-	attributes, resetCount := getSize(file).TakeRecalledSize()
+	attributes, attempt := getSize(file).TakeRecalledSize()
 	if attributes == nil {
 		return false
 	}
 	m.DropOutdatedTail(file)
-	return m.mayChangeSize(file) && m.ExtendKernelSize(file, attributes.Size) && getSize(file).RecordConfirmation(attributes, resetCount, false)
+	return m.mayChangeSize(file) && m.ExtendKernelSize(file, attributes.Size) && getSize(file).RecordConfirmation(attributes, attempt, false)
 }
 
 // refreshRecalledFile is refreshOpenFile for a recall. Another confirmation may hold confirmMu while it waits for a

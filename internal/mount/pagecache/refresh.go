@@ -56,7 +56,7 @@ type refreshSource struct {
 // hiddenAnswer is what a lookup of the hidden name gave the kernel.
 type hiddenAnswer struct {
 	attributes protocol.Attributes
-	resetCount uint64 // of the node's isize.Model
+	attempt    isize.Attempt
 }
 
 // hiddenCall is the state of a system call of the mount on a hidden name, or on a program's descriptor.
@@ -226,7 +226,7 @@ func (m *Manager) applySource(call *hiddenCall, source *refreshSource, stat func
 	}
 	source.cachedLinkCount.Store(cached.Nlink)
 	isConfirmed := cached.Size == answer.attributes.Size && !source.isAbandoned.Load() &&
-		getSize(source.node).RecordConfirmation(&answer.attributes, answer.resetCount, true)
+		getSize(source.node).RecordConfirmation(&answer.attributes, answer.attempt, true)
 	call.source.Store(nil)
 	if !isConfirmed {
 		return fuse.EAGAIN, true
@@ -274,7 +274,7 @@ func (m *Manager) answerFromSource(call *hiddenCall, fillLocked func(*inode.Node
 	entry.Attributes.Size = getSize(file).GetLimitLocked(source.observed)
 	mayRaise = getFile(file).pages != nil && entry.Attributes.Size > source.observed.Attributes.Size
 	nodes.SetAttributesLocked(file, &entry.Attributes, nodes.GetClock())
-	call.answer.Store(&hiddenAnswer{entry.Attributes, getSize(file).GetResetCountLocked()})
+	call.answer.Store(&hiddenAnswer{entry.Attributes, getSize(file).BeginAttemptLocked()})
 	fillLocked(file, entry)
 	return fuse.OK
 }

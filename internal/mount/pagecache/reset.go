@@ -1,9 +1,13 @@
 package pagecache
 
 import (
+	"time"
+
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"nelmark.example/nelfs/internal/mount/inode"
+	"nelmark.example/nelfs/internal/mount/isize"
+	"nelmark.example/nelfs/internal/mount/selfcall"
 	"nelmark.example/nelfs/internal/mount/upcall"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -65,8 +69,25 @@ func (m *Manager) hasOtherWriter(truncating *inode.Handle) bool {
 func (m *Manager) ConfirmTruncatedSize(used *inode.Handle) {
 	if used.HasPendingTruncation.Load() && (getFile(used.Node).recallCount.Load() > 0 || m.hasOtherWriter(used)) {
 		getSize(used.Node).EndPendingTruncation(used)
-		// After a failure the open's scheduled refresh remains.
-		m.ConfirmSizeOnce(used.Node, used.GetOpener())
+		start := time.Now()
+		status := m.confirmSizeUntil(used.Node, used.GetOpener(), isize.Observation{}, true, func() bool {
+			return getSize(used.Node).IsTruncating.Load() || time.Since(start) > selfcall.RefreshTimeout
+		})
+		if !status.Ok() {
+			m.scheduleRefresh(used.Node)
+		}
+	}
+}
+
+// waitForConfirmation lets a confirmation in progress end before the reply to an open with O_TRUNC. Its size may precede the truncation.
+// If the kernel got that afterwards, the next append would begin there. The wait is bounded, since a confirmation can wait for the server.
+func (f *FileState) waitForConfirmation() {
+	for start, backoff := time.Now(), isize.FirstBackoff; time.Since(start) < selfcall.RefreshTimeout; backoff = min(2*backoff, isize.MaxBackoff) {
+		if f.confirmMu.TryLock() {
+			f.confirmMu.Unlock()
+			return
+		}
+		time.Sleep(backoff)
 	}
 }
 

@@ -58,7 +58,7 @@ func (m *Manager) ConfirmCurrentSize(file *inode.Node, user protocol.Credentials
 	return m.confirmSize(file, user, isize.Observation{})
 }
 
-// ConfirmSizeOnce makes one attempt of ConfirmCurrentSize, for the size alone. EAGAIN means that a further one may succeed.
+// ConfirmSizeOnce makes, for tests, one attempt of ConfirmCurrentSize, for the size alone. EAGAIN means that a further one may succeed.
 func (m *Manager) ConfirmSizeOnce(file *inode.Node, user protocol.Credentials) fuse.Status {
 	return m.tryConfirmSize(&refreshSource{node: file, user: user, isSizeOnly: true})
 }
@@ -68,7 +68,7 @@ func (m *Manager) tryConfirmSize(source *refreshSource) fuse.Status {
 	file := source.node
 	getFile(file).confirmMu.Lock()
 	defer getFile(file).confirmMu.Unlock()
-	action, resetCount := getSize(file).ChooseAction(source.observed)
+	action, attempt := getSize(file).ChooseAction(source.observed)
 	if action == isize.ObserveAgain {
 		clock := getSize(file).BeginObservation()
 		entry, status := m.fetchEntry(file, source.user)
@@ -76,7 +76,7 @@ func (m *Manager) tryConfirmSize(source *refreshSource) fuse.Status {
 			return status
 		}
 		source.observed = isize.Observation{Attributes: &entry.Attributes, Clock: clock}
-		action, resetCount = getSize(file).ChooseAction(source.observed)
+		action, attempt = getSize(file).ChooseAction(source.observed)
 	}
 	if action == isize.ReplaceSize && source.isSizeOnly && getSize(file).ChooseExtension(source.observed) {
 		action = isize.ExtendSize
@@ -109,7 +109,7 @@ func (m *Manager) tryConfirmSize(source *refreshSource) fuse.Status {
 		}
 		return status
 	}
-	isConfirmed := getSize(file).RecordConfirmation(source.observed.Attributes, resetCount, false)
+	isConfirmed := getSize(file).RecordConfirmation(source.observed.Attributes, attempt, false)
 	if !isConfirmed {
 		return fuse.EAGAIN
 	}
@@ -119,9 +119,9 @@ func (m *Manager) tryConfirmSize(source *refreshSource) fuse.Status {
 // ensureMinimumSize raises i_size after a failed attempt to set it exactly, which the
 // kernel never discards. Writeback ends at i_size, so a size that is too low loses stores. The caller holds confirmMu.
 func (m *Manager) ensureMinimumSize(file *inode.Node, observed isize.Observation) {
-	resetCount, isNeeded := getSize(file).BeginMinimumSize(observed)
+	attempt, isNeeded := getSize(file).BeginMinimumSize(observed)
 	if isNeeded && m.ExtendKernelSize(file, observed.Attributes.Size) {
-		getSize(file).RecordConfirmation(observed.Attributes, resetCount, false)
+		getSize(file).RecordConfirmation(observed.Attributes, attempt, false)
 	}
 }
 
