@@ -80,6 +80,19 @@ Two locks pass to another goroutine, and call `Disown`: that of a large read, an
 The held keys are sharded by goroutine, since one mutex would order all calls and hide their races from the detector.
 The session slot, the admission gate and log reservations are not key locks, and their order is not asserted.
 
+## One table of uses
+
+Three durable tables said that a client uses a file: page owners, programs' users and pending refreshes. Two were logged as locks with false families, and the third had magic session IDs, so recovery
+asked `coherence` whether each lock was one. They are now `coherence.UseTable` and `record.Use`, with six kinds.
+
+| Question | Choice | Alternative, and why not |
+|---|---|---|
+| The stored form | Unchanged. Only `record/use.go` knows it | A part of its own in the record. The old forms must be decoded for ever, so that would add a third form and a format version, for no gain |
+| One map by kind and file, under one mutex | A `sync.Map` for each kind | Every read of the event loops asks for a page owner, and must take no lock |
+| Kinds with one use for each file | A start replaces the entry | A set of sessions for all kinds. A change of the owner would then be two records, or a rule for each kind |
+
+It removed about as many lines from `coherence` and `recovery` as it added to `record`. No speed was expected, and none was measured.
+
 ## Groups
 
 | Cycle | Removed by |

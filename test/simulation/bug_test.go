@@ -42,7 +42,7 @@ var injectedBugs = []injectedBug{
 	{"calls are not retransmitted", "availability: |did not end", "\t\tconnection.enqueueLocked(pending)\n\t}\n\tc.beginReassertionLocked(", "\t}\n\tc.beginReassertionLocked("},
 	{"an abandoned call leaks its slot", "leaked slot", "c.freeSlots <- pending.request.Slot", "if !pending.isAbandoned || pending.request.Slot != 7 { c.freeSlots <- pending.request.Slot }"},
 	{"the log is not synced", wrongEffect + "|lost its session|recovery failed", "}\n\treturn f.ring.Sync()", "}\n\treturn nil"},
-	{"checkpoints omit locks", "two lock holders", "state.PageOwners = s.FileLocks.ListLocks()", "state.PageOwners = nil"},
+	{"checkpoints omit locks", "two lock holders", "state.Uses = s.FileLocks.ListLocks()", "state.Uses = nil"},
 	{"an ended session keeps its locks", "leaked lock", "s.FileLocks.RemoveSession(r.ID.Session)", ""},
 	{"a lost lock goes unnoticed", "lock fencing", "request.LockSession != 0 &&", "false &&"},
 	{"orphans are reaped before reassertion", "early reap", "return t.unknownCount == 0", "return true"},

@@ -24,7 +24,7 @@ type ChangeSet struct {
 	call        *fscall.Call
 	resize      *resize           // nil if no size changes
 	directories []protocol.FileID // moved or removed
-	records     []*refreshRecord
+	records     []*useEntry
 }
 
 // MakeChangeSet returns the empty ChangeSet of a mutation.
@@ -40,7 +40,7 @@ func (s *ChangeSet) AddIntent(in *record.Intent, files []*tree.File, locks []key
 		for _, file := range files {
 			if file.Attributes.IsDirectory() && slices.Contains(locks, lockorder.MakeInodeLock(file.ID, keylock.Exclusive)) {
 				s.directories = append(s.directories, file.ID)
-				s.logRefresh(file.ID, moveFamily, files)
+				s.logRefresh(file.ID, record.UseStaleLocation, files)
 			}
 		}
 	case protocol.OpWrite, protocol.OpAllocate:
@@ -56,7 +56,7 @@ func (s *ChangeSet) AddIntent(in *record.Intent, files []*tree.File, locks []key
 	default:
 	}
 	if s.resize != nil {
-		s.logRefresh(in.File, resizeFamily, files)
+		s.logRefresh(in.File, record.UseStaleSize, files)
 	}
 }
 
@@ -70,7 +70,7 @@ func (s *ChangeSet) StartRefreshes() (batch recall.Batch) {
 		batch = m.startSizeRefreshes(call, s.resize)
 	}
 	for _, directory := range s.directories {
-		batch = append(batch, m.Recalls.Start(recall.Attributes, directory, findRefreshTargets(call, directory, moveFamily)...)...)
+		batch = append(batch, m.Recalls.Start(recall.Attributes, directory, findRefreshTargets(call, directory, record.UseStaleLocation)...)...)
 	}
 	return batch
 }

@@ -5,7 +5,7 @@
 // Invariants:
 //   - At most one session owns a file's pages, and only that one may have dirty ones.
 //   - A mutation returns only after the clients that it has made stale were told.
-//   - Holds and recalls are volatile. What must outlast a restart is logged first (Tables).
+//   - Holds and recalls are volatile. What must outlast a restart is logged first (UseTable).
 //
 // Lock order: that of package lockorder. A call finds its conflicts under its inode locks, and
 // then waits for the other clients without those and its slot; it keeps only the pages lock.
@@ -13,6 +13,7 @@ package coherence
 
 import (
 	"log/slog"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -35,7 +36,7 @@ import (
 
 // Manager keeps the clients of one serving volume coherent.
 type Manager struct {
-	*Tables
+	Uses      *UseTable
 	Sessions  *session.Table
 	Holds     *hold.Table
 	Recalls   *recall.Table
@@ -50,6 +51,7 @@ type Manager struct {
 	// StartTime is when this process or primary began to serve, by the clock of the files' times.
 	StartTime protocol.Timestamp
 
+	endedOwners   sync.Map // endedOwner by session ID
 	resizes       resizeTable
 	lockPositions lockPositions
 	space         *reservation.Account
@@ -58,29 +60,29 @@ type Manager struct {
 // RunSweeper forgets the owners that have released their pages, the uses of programs that have ended, and acknowledged refreshes.
 func (m *Manager) RunSweeper() {
 	for m.Lifecycle.WaitForSignal(nil, time.After(ownerSweepInterval)) {
-		m.pageOwners.forgetEndedSessions()
+		m.forgetEndedOwners()
 		m.SweepRefreshLog()
 		for _, file := range m.space.ListFiles() {
 			m.releaseUnusedSpace(file)
 		}
-		for _, key := range m.programUses.listKeys() {
-			m.endFinishedUses(key.use, key.file)
+		for _, entry := range m.Uses.listEntries(record.UseExecution, record.UseWriting) {
+			m.endFinishedUses(entry.start.Kind, entry.start.File)
 		}
-		for _, owner := range m.pageOwners.list() {
-			if owner.Session == record.PagesLost {
-				_ = m.checkLostPages(owner.File) // which may forget the loss
-				continue
-			}
+		for _, entry := range m.Uses.listEntries(record.UseLostPages) {
+			_ = m.checkLostPages(entry.start.File) // which may forget the loss
+		}
+		for _, entry := range m.Uses.listEntries(record.UsePages) {
+			owner := entry.start
 			hasPages := func() bool { return m.Holds.MayHold(owner.Session, owner.File, protocol.HoldPages) }
 			if hasPages() {
 				continue
 			}
-			if m.Sessions.Get(owner.Session) == nil && time.Since(m.pageOwners.getEndTime(owner.Session)) < endedOwnerRetention {
+			if m.Sessions.Get(owner.Session) == nil && time.Since(m.getOwnerEndTime(owner.Session)) < endedOwnerRetention {
 				continue
 			}
 			lock := lockorder.MakePagesLock(owner.File)
 			m.Keys.Lock(lock)
-			if m.pageOwners.get(owner.File) == owner.Session && !hasPages() {
+			if m.getPageOwner(owner.File) == owner.Session && !hasPages() {
 				_ = m.endPageOwnership(owner.File) // an error has stopped the volume
 			}
 			m.Keys.Unlock(lock)

@@ -23,20 +23,21 @@ import (
 // precede the record of that end.
 func (m *Manager) MarkLostPages(ended *session.Session) error {
 	if ended.HasHadPages.Load() {
-		m.pageOwners.endedSessions.Store(ended.ID, endedOwner{ended.Identity, time.Now()})
+		m.endedOwners.Store(ended.ID, endedOwner{ended.Identity, time.Now()})
 	}
 	if m.FileLocks.CountLocks(ended.ID) == 0 {
 		return nil
 	}
 	isOwnWriteLock := func(held filelock.Held) bool { return held.Session == ended.ID && held.Lock.Type == protocol.WriteLock }
-	for _, owner := range m.pageOwners.list() {
-		if owner.Session != ended.ID || !m.mayHaveDirtyPages(owner) || !m.Holds.MayHold(ended.ID, owner.File, protocol.HoldPages) ||
+	for _, entry := range m.Uses.listEntries(record.UsePages) {
+		owner := entry.start
+		if owner.Session != ended.ID || !m.mayHaveDirtyPages(ended.ID, owner.File) || !m.Holds.MayHold(ended.ID, owner.File, protocol.HoldPages) ||
 			!slices.ContainsFunc(m.FileLocks.ListFileLocks(owner.File), isOwnWriteLock) {
 			continue
 		}
 		m.Logger.Error("a session has ended with stores that its write lock covered; faults on the file give SIGBUS until it has no lock",
 			"host", ended.Host, "inode", owner.File.Inode, "remedy", "restart the programs that `nelfs locks` lists for the file")
-		if err := m.Records.ApplyUnflushed(&record.Record{PageOwner: &record.PageOwner{File: owner.File, Session: record.PagesLost}}); err != nil {
+		if err := m.Records.ApplyUnflushed(&record.Record{Use: &record.Use{Kind: record.UseLostPages, File: owner.File}}); err != nil {
 			return err
 		}
 	}
@@ -45,8 +46,7 @@ func (m *Manager) MarkLostPages(ended *session.Session) error {
 
 // HasLostPages reports whether checkLostPages may fail. It never waits.
 func (m *Manager) HasLostPages(file protocol.FileID) bool {
-	_, isLost := m.pageOwners.lostFiles.Load(file)
-	return isLost
+	return m.Uses.findEntry(record.UseLostPages, file) != nil
 }
 
 // checkLostPages gives EIO while file has lost pages and a lock, and forgets the loss once it has no lock.
@@ -58,5 +58,5 @@ func (m *Manager) checkLostPages(file protocol.FileID) error {
 	if len(m.FileLocks.ListFileLocks(file)) > 0 {
 		return unix.EIO
 	}
-	return m.Records.ApplyUnflushed(&record.Record{PageOwner: &record.PageOwner{File: file, Session: record.PageLossForgotten}})
+	return m.logEnd(record.Use{Kind: record.UseLostPages, File: file})
 }

@@ -12,7 +12,7 @@ func (m *Manager) IssueHandle(call *fscall.Call, file protocol.FileID, isDirecto
 	call.Reply.Handle = &protocol.Handle{Access: access, Opener: opener}
 	call.GrantHolds(file, fscall.GetReadHolds(access, isDirectory))
 	// An open that is about to give ETXTBSY must not cause it for others. A mutation has checked already.
-	if use, isUse := getProgramUse(access); isUse && (call.Request.Op.IsMutation() || len(m.findUsers(call, use.getOpposite(), file)) == 0) {
-		call.GrantHolds(file, use.getHoldKind())
+	if use, isUse := getProgramUse(access); isUse && (call.Request.Op.IsMutation() || len(m.findUsers(call, getOppositeUse(use), file)) == 0) {
+		call.GrantHolds(file, programHolds[use])
 	}
 }

@@ -1,8 +1,6 @@
 package coherence
 
 import (
-	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -22,15 +20,7 @@ const (
 	endedOwnerRetention = 24 * time.Hour
 )
 
-// pageOwners changes for a file only under its pages lock.
-type pageOwners struct {
-	sessions sync.Map // by protocol.FileID
-	// readOnlyFiles has the files whose owner took the pages through a handle that may not write. It is not logged.
-	readOnlyFiles sync.Map
-	lostFiles     sync.Map // see MarkLostPages, which needs no pages lock
-	// endedSessions has an endedOwner by session ID. It is not logged.
-	endedSessions sync.Map
-}
+// Invariant: a file's record.UsePages changes only under its pages lock. MarkLostPages needs none.
 
 // endedOwner is a session that may have owned pages when it ended.
 type endedOwner struct {
@@ -38,74 +28,42 @@ type endedOwner struct {
 	endTime time.Time
 }
 
-// getEndTime counts from now for a session that ended before this start.
-func (t *pageOwners) getEndTime(id uint64) time.Time {
-	value, _ := t.endedSessions.LoadOrStore(id, endedOwner{endTime: time.Now()})
+// getOwnerEndTime counts from now for a session that ended before this start.
+func (m *Manager) getOwnerEndTime(id uint64) time.Time {
+	value, _ := m.endedOwners.LoadOrStore(id, endedOwner{endTime: time.Now()})
 	ended, _ := value.(endedOwner)
 	return ended.endTime
 }
 
-// forgetEndedSessions keeps those that own pages.
-func (t *pageOwners) forgetEndedSessions() {
+// forgetEndedOwners keeps those that own pages.
+func (m *Manager) forgetEndedOwners() {
 	isOwner := map[any]bool{}
-	for _, owner := range t.list() {
-		isOwner[owner.Session] = true
+	for _, entry := range m.Uses.listEntries(record.UsePages) {
+		isOwner[entry.start.Session] = true
 	}
-	for id := range t.endedSessions.Range {
+	for id := range m.endedOwners.Range {
 		if !isOwner[id] {
-			t.endedSessions.Delete(id)
+			m.endedOwners.Delete(id)
 		}
 	}
 }
 
-func (t *pageOwners) apply(owner record.PageOwner) {
-	switch owner.Session {
-	case record.PagesLost:
-		t.lostFiles.Store(owner.File, true)
-	case record.PageLossForgotten:
-		t.lostFiles.Delete(owner.File)
-	case 0:
-		t.readOnlyFiles.Delete(owner.File)
-		t.sessions.Delete(owner.File)
-	default:
-		t.readOnlyFiles.Delete(owner.File)
-		t.sessions.Store(owner.File, owner.Session)
+// getPageOwner returns the session that owns the pages of file, or zero.
+func (m *Manager) getPageOwner(file protocol.FileID) uint64 {
+	if entry := m.Uses.findEntry(record.UsePages, file); entry != nil {
+		return entry.start.Session
 	}
-}
-
-func (t *pageOwners) clear() {
-	t.sessions.Clear()
-	t.readOnlyFiles.Clear()
-	t.lostFiles.Clear()
-}
-
-func (t *pageOwners) get(file protocol.FileID) uint64 {
-	value, _ := t.sessions.Load(file)
-	session, _ := value.(uint64)
-	return session
-}
-
-// list includes the files with record.PagesLost.
-func (t *pageOwners) list() (owners []record.PageOwner) {
-	for key := range t.lostFiles.Range {
-		file, _ := key.(protocol.FileID)
-		owners = append(owners, record.PageOwner{File: file, Session: record.PagesLost})
-	}
-	for key := range t.sessions.Range {
-		file, _ := key.(protocol.FileID)
-		owners = append(owners, record.PageOwner{File: file, Session: t.get(file)})
-	}
-	return slices.DeleteFunc(owners, func(owner record.PageOwner) bool { return owner.Session == 0 })
+	return 0
 }
 
 // getOtherPageOwner returns the session that owns the pages of file, or zero if file has no owner, or the call's client is the
 // owner. That orders its calls with its own writeback, also if it has the pages from a session that has ended.
 func (m *Manager) getOtherPageOwner(call *fscall.Call, file protocol.FileID) uint64 {
-	owner := m.pageOwners.get(file)
+	owner := m.getPageOwner(file)
 	if owner == 0 || owner == call.Session.ID {
 		return 0
 	}
-	value, _ := m.pageOwners.endedSessions.Load(owner)
+	value, _ := m.endedOwners.Load(owner)
 	if ended, exists := value.(endedOwner); exists && ended.Host == call.Session.Host && ended.Instance == call.Session.Instance {
 		return 0
 	}
@@ -120,7 +78,7 @@ func (m *Manager) CheckWriter(call *fscall.Call, file *tree.File) error {
 	err := call.CheckOpener(file)
 	if owner := request.PageSession; owner != 0 && owner != call.Session.ID {
 		// The inode lock orders this check with the read or write that ends the ownership.
-		if m.pageOwners.get(file.ID) != owner || m.Sessions.Get(owner) != nil {
+		if m.getPageOwner(file.ID) != owner || m.Sessions.Get(owner) != nil {
 			return unix.EIO
 		}
 		return err
@@ -128,7 +86,7 @@ func (m *Manager) CheckWriter(call *fscall.Call, file *tree.File) error {
 	if err == nil || request.Op != protocol.OpWrite || request.Flags&(protocol.FlagPageCache|protocol.FlagAppend) != protocol.FlagPageCache {
 		return err
 	}
-	if _, isReadOnly := m.pageOwners.readOnlyFiles.Load(file.ID); isReadOnly || m.pageOwners.get(file.ID) != call.Session.ID {
+	if entry := m.Uses.findEntry(record.UsePages, file.ID); entry == nil || entry.isReadOnly.Load() || entry.start.Session != call.Session.ID {
 		return err
 	}
 	if call.User == nil { // the database does not know the opener
@@ -140,12 +98,12 @@ func (m *Manager) CheckWriter(call *fscall.Call, file *tree.File) error {
 
 // mayHaveDirtyPages reports whether owner may have stores that it has not written back. It
 // relies on a writable mapping keeping its file open for writing.
-func (m *Manager) mayHaveDirtyPages(owner record.PageOwner) bool {
-	return m.Holds.MayHold(owner.Session, owner.File, protocol.HoldWrite)
+func (m *Manager) mayHaveDirtyPages(owner uint64, file protocol.FileID) bool {
+	return m.Holds.MayHold(owner, file, protocol.HoldWrite)
 }
 
 // HasPageOwner reports whether a session may have stores to file that it has not written back. It never waits.
-func (m *Manager) HasPageOwner(file protocol.FileID) bool { return m.pageOwners.get(file) != 0 }
+func (m *Manager) HasPageOwner(file protocol.FileID) bool { return m.getPageOwner(file) != 0 }
 
 // ReportStores sets MayHaveStores in the reply to a lookup. It also gives that entry a block if it has none, in case the
 // stores remain unwritten. Otherwise `tar --sparse` takes the file for one hole, and does not ask with SEEK_DATA.
@@ -155,8 +113,7 @@ func (m *Manager) ReportStores(call *fscall.Call) {
 		return
 	}
 	last := reply.GetLastEntry()
-	owner := record.PageOwner{File: last.Node.ID, Session: m.pageOwners.get(last.Node.ID)}
-	if owner.Session != 0 && last.Attributes.Size != 0 && m.mayHaveDirtyPages(owner) {
+	if owner := m.getPageOwner(last.Node.ID); owner != 0 && last.Attributes.Size != 0 && m.mayHaveDirtyPages(owner, last.Node.ID) {
 		reply.Count, last.Attributes.BlockCount = protocol.MayHaveStores, max(last.Attributes.BlockCount, 1)
 	}
 }
@@ -174,11 +131,11 @@ func (m *Manager) RecallStores(call *fscall.Call) {
 	}
 	id := file.ID
 	file.Close()
-	call.WaitForRecalls(m.Recalls.Start(recall.Stores, id, m.pageOwners.get(id)))
+	call.WaitForRecalls(m.Recalls.Start(recall.Stores, id, m.getPageOwner(id)))
 }
 
-// endPageOwnership logs that file has no owner. It needs no flush: whatever depends on it comes later in the log.
+// endPageOwnership logs that file has no owner.
 func (m *Manager) endPageOwnership(file protocol.FileID) error {
 	m.space.Release(file)
-	return m.Records.ApplyUnflushed(&record.Record{PageOwner: &record.PageOwner{File: file}})
+	return m.logEnd(record.Use{Kind: record.UsePages, File: file})
 }

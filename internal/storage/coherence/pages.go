@@ -50,7 +50,7 @@ func (m *Manager) lockPagesUnlessOwner(call *fscall.Call, file protocol.FileID) 
 			m.Keys.Unlock(lock)
 		}
 	}()
-	for m.pageOwners.get(file) != call.Session.ID { // a fault on its client may be ahead in the queue
+	for m.getPageOwner(file) != call.Session.ID { // a fault on its client may be ahead in the queue
 		select {
 		case <-locked:
 			call.ClientWait.PagesLocks = []keylock.Request{lock}
@@ -66,7 +66,7 @@ func (m *Manager) lockPagesUnlessOwner(call *fscall.Call, file protocol.FileID) 
 // dropped their pages. It gives ETIMEDOUT if one may still be using them.
 func (m *Manager) recallPages(call *fscall.Call, file protocol.FileID, holders []uint64) error {
 	var batch recall.Batch
-	if owner := m.getOtherPageOwner(call, file); owner != 0 && m.mayHaveDirtyPages(record.PageOwner{File: file, Session: owner}) {
+	if owner := m.getOtherPageOwner(call, file); owner != 0 && m.mayHaveDirtyPages(owner, file) {
 		batch = m.Recalls.Start(recall.DirtyPages, file, owner)
 		holders = slices.DeleteFunc(holders, func(holder uint64) bool { return holder == owner })
 	}
@@ -88,7 +88,7 @@ func (m *Manager) CheckOtherClients(call *fscall.Call, in *record.Intent) error 
 			return err
 		}
 	}
-	if slices.Contains(call.ClientWait.PagesLocks, lockorder.MakePagesLock(file)) || call.ClientWait.OwnedFile == file && m.pageOwners.get(file) == call.Session.ID {
+	if slices.Contains(call.ClientWait.PagesLocks, lockorder.MakePagesLock(file)) || call.ClientWait.OwnedFile == file && m.getPageOwner(file) == call.Session.ID {
 		return nil
 	}
 	if m.getOtherPageOwner(call, file) != 0 ||
@@ -186,16 +186,14 @@ func (m *Manager) grantPageOwnership(call *fscall.Call, file protocol.FileID) er
 	if err := m.takePages(call, file); err != nil {
 		return err
 	}
-	isNewOwner := m.pageOwners.get(file) != call.Session.ID
+	isNewOwner := m.getPageOwner(file) != call.Session.ID
 	if isNewOwner {
-		if err := m.Records.Commit(&record.Record{PageOwner: &record.PageOwner{File: file, Session: call.Session.ID}}); err != nil {
+		if err := m.Records.Commit(&record.Record{Use: &record.Use{Kind: record.UsePages, File: file, Session: call.Session.ID}}); err != nil {
 			return err
 		}
 	}
-	if call.Request.Handle.Access&unix.W_OK == 0 {
-		m.pageOwners.readOnlyFiles.Store(file, true)
-	} else {
-		m.pageOwners.readOnlyFiles.Delete(file)
+	if entry := m.Uses.findEntry(record.UsePages, file); entry != nil {
+		entry.isReadOnly.Store(call.Request.Handle.Access&unix.W_OK == 0)
 	}
 	if !isNewOwner {
 		return nil

@@ -1,14 +1,9 @@
 package coherence
 
 import (
-	"cmp"
-	"math"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
-	"nelmark.example/nelfs/internal/state/filelock"
 	"nelmark.example/nelfs/internal/state/recall"
 	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/storage/keylock"
@@ -29,55 +24,6 @@ import (
 //
 // Lock order: the inode, then lockRefreshRecord.
 
-// The lock families that mark a lock record as the start or end of a refreshRecord.
-const (
-	resizeFamily = firstUseFamily + protocol.LockFamily(programUseCount) + iota
-	moveFamily
-)
-
-// refreshRecord is a file or directory in the refreshLog.
-type refreshRecord struct {
-	held        filelock.Held // constant
-	callCount   atomic.Int32  // the changes in progress
-	wasUsed     atomic.Bool   // since the previous sweep
-	isInherited atomic.Bool   // it predates this start, and no call has waited for its refreshes since
-}
-
-func (r *refreshRecord) isDirectory() bool { return r.held.Lock.Family == moveFamily }
-
-// refreshLog is the refreshRecords that have not ended. Its zero value is empty.
-type refreshLog struct {
-	records sync.Map // *refreshRecord by protocol.FileID
-}
-
-func (l *refreshLog) apply(held filelock.Held) {
-	if held.Lock.Type == protocol.Unlock {
-		l.records.Delete(held.File)
-	} else {
-		l.records.Store(held.File, &refreshRecord{held: held})
-	}
-}
-
-func (l *refreshLog) findRecord(file protocol.FileID) *refreshRecord {
-	value, _ := l.records.Load(file)
-	found, _ := value.(*refreshRecord)
-	return found
-}
-
-func (l *refreshLog) listRecords() (records []*refreshRecord) {
-	for _, value := range l.records.Range {
-		listed, _ := value.(*refreshRecord)
-		records = append(records, listed)
-	}
-	return sortRefreshRecords(records)
-}
-
-// sortRefreshRecords gives the simulation a deterministic order, and removes duplicates.
-func sortRefreshRecords(records []*refreshRecord) []*refreshRecord {
-	slices.SortFunc(records, func(a, b *refreshRecord) int { return cmp.Compare(a.held.File.Inode, b.held.File.Inode) })
-	return slices.Compact(records)
-}
-
 // lockRefreshRecord orders the starts and ends of file's record.
 func (m *Manager) lockRefreshRecord(file protocol.FileID) keylock.Request {
 	lock := lockorder.MakeRefreshLock(file)
@@ -85,27 +31,24 @@ func (m *Manager) lockRefreshRecord(file protocol.FileID) keylock.Request {
 	return lock
 }
 
-// logRefresh gives id a refreshRecord before a change to it executes, unless no other session can hold id.
+// logRefresh gives id a use of kind before a change to it executes, unless no other session can hold id.
 // ReleaseRefreshRecords must follow the start of the refreshes.
-func (s *ChangeSet) logRefresh(id protocol.FileID, family protocol.LockFamily, files []*tree.File) {
+func (s *ChangeSet) logRefresh(id protocol.FileID, kind record.UseKind, files []*tree.File) {
 	m := s.manager
-	if m.refreshLog.findRecord(id) == nil {
+	if m.Uses.findEntry(kind, id) == nil {
 		index := slices.IndexFunc(files, func(file *tree.File) bool { return file.ID == id })
 		mayHaveUnknownHolder := m.Holds.HasUnknownOther(s.call.Session.ID) && (index < 0 || m.predatesStart(&files[index].Attributes))
-		if !mayHaveUnknownHolder && len(findRefreshTargets(s.call, id, family)) == 0 {
+		if !mayHaveUnknownHolder && len(findRefreshTargets(s.call, id, kind)) == 0 {
 			return
 		}
 	}
 	defer m.Keys.Unlock(m.lockRefreshRecord(id))
-	if m.refreshLog.findRecord(id) == nil {
-		// A server that does not know the family keeps a lock beyond every file offset, until the session ends.
-		const offset = math.MaxUint64 - 1 - 2*uint64(programUseCount)
-		lock := protocol.Lock{Family: family, Type: protocol.ReadLock, Start: offset, End: offset}
-		if err := m.Records.Commit(&record.Record{Lock: &filelock.Held{File: id, Session: s.call.Session.ID, Lock: lock}}); err != nil {
+	if m.Uses.findEntry(kind, id) == nil {
+		if err := m.Records.Commit(&record.Record{Use: &record.Use{Kind: kind, File: id, Session: s.call.Session.ID}}); err != nil {
 			return // the volume has stopped
 		}
 	}
-	logged := m.refreshLog.findRecord(id)
+	logged := m.Uses.findEntry(kind, id)
 	logged.callCount.Add(1)
 	logged.wasUsed.Store(true)
 	s.records = append(s.records, logged)
@@ -123,7 +66,7 @@ func (m *Manager) SweepRefreshLog() {
 	if !m.Holds.IsComplete() {
 		return
 	}
-	idle := slices.DeleteFunc(m.refreshLog.listRecords(), func(logged *refreshRecord) bool {
+	idle := slices.DeleteFunc(m.Uses.listEntries(record.UseStaleSize, record.UseStaleLocation), func(logged *useEntry) bool {
 		return logged.wasUsed.Swap(false) || logged.callCount.Load() > 0
 	})
 	if len(idle) == 0 {
@@ -131,11 +74,10 @@ func (m *Manager) SweepRefreshLog() {
 	}
 	isUnanswered := m.Recalls.FindUnanswered(recall.Attributes)
 	for _, logged := range idle {
-		ended := logged.held
-		ended.Lock.Type = protocol.Unlock
+		ended := logged.start
 		lock := m.lockRefreshRecord(ended.File)
 		if !isUnanswered[ended.File] && !logged.wasUsed.Load() {
-			_ = m.Records.ApplyUnflushed(&record.Record{Lock: &ended}) // an error has stopped the volume
+			_ = m.logEnd(ended) // an error has stopped the volume
 		}
 		m.Keys.Unlock(lock)
 	}
@@ -147,36 +89,37 @@ func (m *Manager) RefreshReassertedFiles(connection *fscall.Connection, holds []
 	if m.Holds.IsComplete() {
 		return
 	}
-	var stale []*refreshRecord
+	var stale []*useEntry
 	for _, held := range holds {
-		logged := m.refreshLog.findRecord(held.File)
-		if logged != nil && (held.Kind&(protocol.HoldRead|protocol.HoldWrite) != 0 || logged.isDirectory()) {
+		logged := m.Uses.findEntry(record.UseStaleLocation, held.File)
+		if logged == nil && held.Kind&(protocol.HoldRead|protocol.HoldWrite) != 0 {
+			logged = m.Uses.findEntry(record.UseStaleSize, held.File)
+		}
+		if logged != nil {
 			stale = append(stale, logged)
 		}
 	}
-	for _, logged := range sortRefreshRecords(stale) {
-		m.Recalls.Start(recall.Attributes, logged.held.File, connection.Session.ID).Wait(time.Now()) // which marks it overdue
+	for _, logged := range sortUseEntries(stale) {
+		m.Recalls.Start(recall.Attributes, logged.start.File, connection.Session.ID).Wait(time.Now()) // which marks it overdue
 	}
 }
 
 // repeatInheritedRefreshes repeats the refreshes that the previous process or primary may have left unfinished, if the
 // call's successful reply depends on them.
 func (m *Manager) repeatInheritedRefreshes(call *fscall.Call, isDuplicate bool) {
-	var inherited []*refreshRecord
+	var inherited []*useEntry
 	switch request := call.Request; {
 	case fscall.ChangesData(request) && request.Flags&protocol.FlagPageCache == 0: // a refresh can wait for a writeback
-		if logged := m.refreshLog.findRecord(getChangedFile(call)); logged != nil && logged.isInherited.Load() {
+		if logged := m.Uses.findEntry(record.UseStaleSize, getChangedFile(call)); logged != nil && logged.isInherited.Load() {
 			inherited = append(inherited, logged)
 		}
 	case isDuplicate && (request.Op == protocol.OpRename || request.Op == protocol.OpRemoveDirectory): // its result may not name the directories
-		inherited = slices.DeleteFunc(m.refreshLog.listRecords(), func(logged *refreshRecord) bool {
-			return !logged.isDirectory() || !logged.isInherited.Load()
-		})
+		inherited = slices.DeleteFunc(m.Uses.listEntries(record.UseStaleLocation), func(logged *useEntry) bool { return !logged.isInherited.Load() })
 	}
 	var batch recall.Batch
 	for _, logged := range inherited {
-		file := logged.held.File
-		batch = append(batch, m.Recalls.Start(recall.Attributes, file, findRefreshTargets(call, file, logged.held.Lock.Family)...)...)
+		file := logged.start.File
+		batch = append(batch, m.Recalls.Start(recall.Attributes, file, findRefreshTargets(call, file, logged.start.Kind)...)...)
 	}
 	call.WaitForRecalls(batch)
 	for _, logged := range inherited {
@@ -184,9 +127,9 @@ func (m *Manager) repeatInheritedRefreshes(call *fscall.Call, isDuplicate bool) 
 	}
 }
 
-// findRefreshTargets returns the other sessions whose kernels keep the size or, for moveFamily, the location of file.
-func findRefreshTargets(call *fscall.Call, file protocol.FileID, family protocol.LockFamily) []uint64 {
-	if family == moveFamily {
+// findRefreshTargets returns the other sessions whose kernels keep the size or, for record.UseStaleLocation, the location of file.
+func findRefreshTargets(call *fscall.Call, file protocol.FileID, kind record.UseKind) []uint64 {
+	if kind == record.UseStaleLocation {
 		return call.Account.FindOthers(file, protocol.HoldReference)
 	}
 	sessions := append(call.Account.FindOthers(file, protocol.HoldRead), call.Account.FindOthers(file, protocol.HoldWrite)...)

@@ -32,9 +32,9 @@ const (
 func (m *Manager) OpenSpaceAccount() {
 	m.space = reservation.NewAccount(m.Tree.GetDevice(), m.getAvailableSize, m.recallReservedPages)
 	holeSizes := map[protocol.FileID]uint64{}
-	for _, owner := range m.pageOwners.list() {
-		if attributes, exists := m.readAttributes(owner.File); exists && owner.Session != record.PagesLost {
-			holeSizes[owner.File] = attributes.Size - min(attributes.Size, 512*attributes.BlockCount)
+	for _, entry := range m.Uses.listEntries(record.UsePages) {
+		if attributes, exists := m.readAttributes(entry.start.File); exists {
+			holeSizes[entry.start.File] = attributes.Size - min(attributes.Size, 512*attributes.BlockCount)
 		}
 	}
 	m.space.Inherit(holeSizes)
@@ -60,7 +60,7 @@ func (m *Manager) recallReservedPages(file protocol.FileID, deadline time.Time) 
 	lock := lockorder.MakePagesLock(file)
 	m.Keys.Lock(lock)
 	defer m.Keys.Unlock(lock)
-	if unanswered := m.Recalls.Start(recall.DirtyPages, file, m.pageOwners.get(file)).Wait(deadline); len(unanswered) > 0 {
+	if unanswered := m.Recalls.Start(recall.DirtyPages, file, m.getPageOwner(file)).Wait(deadline); len(unanswered) > 0 {
 		m.Logger.Warn("a silent client keeps disk space for its stores to a mapping, so other calls can give ENOSPC",
 			"inode", file.Inode, "session", unanswered[0], "remedy", "free space on the disk, or run `nelfs evict` for that client")
 		return false
@@ -72,8 +72,8 @@ func (m *Manager) recallReservedPages(file protocol.FileID, deadline time.Time) 
 // releaseUnusedSpace releases the reservation of file if no live session can have dirty pages of it.
 func (m *Manager) releaseUnusedSpace(file protocol.FileID) bool {
 	return m.space.ReleaseIf(file, func() bool {
-		owner := record.PageOwner{File: file, Session: m.pageOwners.get(file)}
-		return m.Sessions.Get(owner.Session) == nil || !m.mayHaveDirtyPages(owner)
+		owner := m.getPageOwner(file)
+		return m.Sessions.Get(owner) == nil || !m.mayHaveDirtyPages(owner, file)
 	})
 }
 
@@ -127,7 +127,7 @@ func (m *Manager) listNeededHoles(call *fscall.Call) ([]tree.Extent, error) {
 // ReservePages follows a read into the page cache. It gives ENOSPC if the client may store to holes that do not fit.
 func (m *Manager) ReservePages(call *fscall.Call) error {
 	id, storableLength := m.Resolver.GetBaseID(&call.Request.Target), call.Request.GetStorableLength()
-	if m.pageOwners.get(id) == 0 || m.getOtherPageOwner(call, id) != 0 {
+	if m.getPageOwner(id) == 0 || m.getOtherPageOwner(call, id) != 0 {
 		return nil
 	}
 	holes, err := m.listNeededHoles(call)

@@ -7,6 +7,7 @@ import (
 
 	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/storage/keylock"
+	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -16,18 +17,18 @@ import (
 
 // findLoggedUsers returns the other sessions that the log shows with use of file,
 // and that may not have ended it. One that has answered the call has reasserted its holds.
-func (m *Manager) findLoggedUsers(call *fscall.Call, use programUse, file protocol.FileID) []uint64 {
-	return slices.DeleteFunc(m.programUses.listSessions(use, file), func(id uint64) bool {
+func (m *Manager) findLoggedUsers(call *fscall.Call, use record.UseKind, file protocol.FileID) []uint64 {
+	return slices.DeleteFunc(m.Uses.listSessions(use, file), func(id uint64) bool {
 		if call.ClientWait.DrainedSessions[id] && !slices.Contains(call.ClientWait.SilentSessions, id) {
-			return !m.Holds.Holds(id, file, use.getHoldKind())
+			return !m.Holds.Holds(id, file, programHolds[use])
 		}
-		return id == call.Session.ID || !m.Holds.MayHold(id, file, use.getHoldKind())
+		return id == call.Session.ID || !m.Holds.MayHold(id, file, programHolds[use])
 	})
 }
 
 // findUsers adds the sessions whose open is in progress to findLoggedUsers.
-func (m *Manager) findUsers(call *fscall.Call, use programUse, file protocol.FileID) []uint64 {
-	sessions := append(call.Account.FindOthers(file, use.getHoldKind()), m.findLoggedUsers(call, use, file)...)
+func (m *Manager) findUsers(call *fscall.Call, use record.UseKind, file protocol.FileID) []uint64 {
+	sessions := append(call.Account.FindOthers(file, programHolds[use]), m.findLoggedUsers(call, use, file)...)
 	slices.Sort(sessions)
 	return slices.Compact(sessions)
 }
@@ -52,15 +53,15 @@ func (m *Manager) CheckNotExecuted(call *fscall.Call, file protocol.FileID) erro
 }
 
 // checkNoExecutors is checkNoHolders for a mutation, which holds the lock of file.
-func (m *Manager) checkNoExecutors(call *fscall.Call, file protocol.FileID, findUsers func(*fscall.Call, programUse, protocol.FileID) []uint64) error {
-	switch executors := findUsers(call, useExecution, file); {
+func (m *Manager) checkNoExecutors(call *fscall.Call, file protocol.FileID, findUsers func(*fscall.Call, record.UseKind, protocol.FileID) []uint64) error {
+	switch executors := findUsers(call, record.UseExecution, file); {
 	case len(executors) == 0:
 		return nil
 	case len(call.SelectUndrained(executors)) == 0:
 		return unix.ETXTBSY
 	}
 	return call.Postpone(func() error {
-		return m.checkNoHolders(call, func() []uint64 { return findUsers(call, useExecution, file) })
+		return m.checkNoHolders(call, func() []uint64 { return findUsers(call, record.UseExecution, file) })
 	})
 }
 
@@ -79,9 +80,9 @@ func (m *Manager) CheckTextBusy(call *fscall.Call) error {
 }
 
 // startUse checks for conflicts after the grant, so of two concurrent opens at least one sees the other.
-func (m *Manager) startUse(call *fscall.Call, use programUse, file protocol.FileID) error {
-	findConflicts := func() []uint64 { return m.findUsers(call, use.getOpposite(), file) }
-	if call.Reply.Granted&use.getHoldKind() == 0 { // IssueHandle found a conflict
+func (m *Manager) startUse(call *fscall.Call, use record.UseKind, file protocol.FileID) error {
+	findConflicts := func() []uint64 { return m.findUsers(call, getOppositeUse(use), file) }
+	if call.Reply.Granted&programHolds[use] == 0 { // IssueHandle found a conflict
 		if err := m.checkNoHolders(call, findConflicts); err != nil {
 			return err
 		}
@@ -92,21 +93,21 @@ func (m *Manager) startUse(call *fscall.Call, use programUse, file protocol.File
 	if err := m.checkNoHolders(call, findConflicts); err != nil {
 		return err
 	}
-	if use == useWriting {
+	if use == record.UseWriting {
 		return m.startWriting(call)
 	}
-	m.endFinishedUses(useWriting, file)
-	return m.logUse(useExecution, file, call.Session.ID, m.Records.Commit)
+	m.endFinishedUses(record.UseWriting, file)
+	return m.logUse(record.UseExecution, file, call.Session.ID, m.Records.Commit)
 }
 
 // grantAfterConflict also renews the reply's attributes, which the conflicting writer or a chmod may have changed.
-func (m *Manager) grantAfterConflict(call *fscall.Call, use programUse, file protocol.FileID) error {
+func (m *Manager) grantAfterConflict(call *fscall.Call, use record.UseKind, file protocol.FileID) error {
 	lock, err := m.View.LockForRead(call, file, keylock.Read)
 	if err != nil {
 		return err
 	}
 	defer m.Keys.Unlock(lock)
-	call.GrantHolds(file, use.getHoldKind())
+	call.GrantHolds(file, programHolds[use])
 	opened, err := m.Tree.OpenFile(file, unix.O_PATH)
 	if err != nil {
 		return err
@@ -121,6 +122,6 @@ func (m *Manager) grantAfterConflict(call *fscall.Call, use programUse, file pro
 // startWriting logs the HoldWrite that the call's successful reply grants, and ends the finished executions of its
 // file. The call has no lock.
 func (m *Manager) startWriting(call *fscall.Call) error {
-	m.endFinishedUses(useExecution, call.Reply.GrantedFile)
+	m.endFinishedUses(record.UseExecution, call.Reply.GrantedFile)
 	return m.logWriter(call)
 }

@@ -43,7 +43,7 @@ type RequestID struct {
 //	IsSessionEnd         the session ID.Session ended
 //	HasPages             that session began to cache pages
 //	ForfeitedEpoch       that session did not replay its writes in time
-//	PageOwner            a file's pages got another owner, or none
+//	Use                  a client's use of a file started or ended
 //	FreedOrphan          a hidden link was removed
 //	SyncedPosition       the tree is durable up to that record
 //	MarksExpireBefore    the marks last used before that position ended
@@ -56,7 +56,7 @@ type Record struct {
 	Effects      *Effects
 	Mark         *Mark
 	Lock         *filelock.Held
-	PageOwner    *PageOwner
+	Use          *Use
 	SessionStart *session.Identity
 	IsSessionEnd bool
 	HasPages     bool
@@ -84,12 +84,7 @@ func (r *Record) Code(c *codec.Codec) {
 	if codec.Optional(c, &r.Mark) {
 		r.Mark.Code(c)
 	}
-	if codec.Optional(c, &r.Lock) {
-		CodeHeldLock(c, r.Lock)
-	}
-	if codec.Optional(c, &r.PageOwner) {
-		r.PageOwner.Code(c)
-	}
+	r.codeLockOrUse(c)
 	if codec.Optional(c, &r.SessionStart) {
 		r.SessionStart.Code(c)
 	}
@@ -142,13 +137,6 @@ func (e *Effects) Code(c *codec.Codec) {
 	}
 }
 
-// CodeHeldLock codes the lock of a record or a checkpoint.
-func CodeHeldLock(c *codec.Codec, held *filelock.Held) {
-	held.File.Code(c)
-	codec.Unsigned(c, &held.Session)
-	held.Lock.Code(c)
-}
-
 // ChangesMarks reports whether r sets or removes any mark.
 func (r *Record) ChangesMarks() bool {
 	return r.Mark != nil || r.MarksExpireBefore != 0 || r.IsSessionEnd || r.ForfeitedEpoch != 0
@@ -178,27 +166,6 @@ func (b *ShippedBatch) Code(c *codec.Codec) {
 		codec.Unsigned(c, field)
 	}
 	c.Bytes(&b.Payload, MaxShippedSize)
-}
-
-// PageOwner is the session that may have dirty pages of a file. A page lease
-// cannot take those away: a paused client would write them back later, over
-// other clients' writes. So, like a lock, ownership is logged, and ends only
-// when its client gives the pages up or its session ends.
-type PageOwner struct {
-	File    protocol.FileID
-	Session uint64 // zero in a record that ends the ownership
-}
-
-// These values of PageOwner.Session change no owner. The IDs of sessions are odd.
-const (
-	PagesLost         = 2 // the owner's session has ended under a write lock
-	PageLossForgotten = 4 // the file has had no lock since
-)
-
-// Code implements codec.Message.
-func (o *PageOwner) Code(c *codec.Codec) {
-	o.File.Code(c)
-	codec.Unsigned(c, &o.Session)
 }
 
 // StagePart is a part of a large write, for the standby.

@@ -21,12 +21,12 @@ type State struct {
 	Sessions  *session.Table
 	FileLocks *filelock.Table
 	Marks     *deferral.MarkTable
-	Coherence *coherence.Tables
+	Uses      *coherence.UseTable
 }
 
 // NewState returns the State of a volume without a log.
 func NewState() *State {
-	s := &State{Sessions: session.NewTable(), FileLocks: filelock.NewTable(), Marks: new(deferral.MarkTable), Coherence: new(coherence.Tables)}
+	s := &State{Sessions: session.NewTable(), FileLocks: filelock.NewTable(), Marks: new(deferral.MarkTable), Uses: new(coherence.UseTable)}
 	s.Marks.Reset()
 	return s
 }
@@ -43,11 +43,11 @@ func (s *State) ApplyRecord(position wal.Position, r *record.Record) {
 func (s *State) ApplyToSessions(r *record.Record) {
 	owner := s.Sessions.Get(r.ID.Session)
 	if r.Lock != nil {
-		s.applyLock(*r.Lock)
+		s.FileLocks.Apply(*r.Lock)
 	}
 	switch {
-	case r.PageOwner != nil:
-		s.Coherence.ApplyPageOwner(*r.PageOwner)
+	case r.Use != nil:
+		s.Uses.Apply(*r.Use)
 	case r.SessionStart != nil:
 		s.Sessions.Add(&session.Session{Identity: *r.SessionStart})
 	case r.IsSessionEnd:
@@ -60,24 +60,15 @@ func (s *State) ApplyToSessions(r *record.Record) {
 		owner.ForfeitedEpoch.Store(r.ForfeitedEpoch)
 	case r.Outcome != nil:
 		owner.Record(r.ID.Slot, r.ID.Sequence, *r.Outcome)
-		s.Coherence.ApplyOutcome(owner.ID, r.Outcome)
-	}
-}
-
-// applyLock applies the lock of a record or a snapshot.
-func (s *State) applyLock(held filelock.Held) {
-	if !s.Coherence.ApplyLock(held) {
-		s.FileLocks.Apply(held)
+		s.Uses.ApplyOutcome(owner.ID, r.Outcome)
 	}
 }
 
 // SharedState is the memory state that both replicas of a volume have.
 type SharedState struct {
-	History    history.History
-	Sessions   []*session.Session
-	Locks      []filelock.Held
-	Marks      []record.Mark
-	PageOwners []record.PageOwner
+	History  history.History
+	Sessions []*session.Session
+	record.FileStates
 }
 
 // Code implements codec.Message.
@@ -88,23 +79,14 @@ func (s *SharedState) Code(c *codec.Codec) {
 			s.Sessions[index].Code(c)
 		}
 	}
-	for index := range codec.List(c, &s.Locks, math.MaxInt32) {
-		record.CodeHeldLock(c, &s.Locks[index])
-	}
-	for index := range codec.List(c, &s.Marks, math.MaxInt32) {
-		s.Marks[index].Code(c)
-	}
-	for index := range codec.List(c, &s.PageOwners, math.MaxInt32) {
-		s.PageOwners[index].Code(c)
-	}
+	s.FileStates.Code(c)
 }
 
 // GetSharedState returns the state for a checkpoint or a new standby. It may run beside calls.
 func (s *State) GetSharedState() SharedState {
 	// Sessions first: a lock or mark whose session is missing then has records to replay.
 	state := SharedState{History: s.History, Sessions: s.Sessions.List()}
-	state.Locks, state.Marks, state.PageOwners = s.FileLocks.ListLocks(), s.Marks.List(), s.Coherence.ListPageOwners()
-	state.Locks = append(state.Locks, s.Coherence.ListLocks()...)
+	state.Locks, state.Marks, state.Uses = s.FileLocks.ListLocks(), s.Marks.List(), s.Uses.ListUses()
 	return state
 }
 
@@ -115,22 +97,18 @@ func (s *State) SetSharedState(state *SharedState) error {
 	}
 	s.History, s.Sessions, s.FileLocks = state.History, session.NewTable(), filelock.NewTable()
 	s.Marks.Reset()
-	s.Coherence.Clear()
+	s.Uses.Clear()
 	for _, restored := range state.Sessions {
 		s.Sessions.Add(restored)
 	}
 	for _, held := range state.Locks {
-		if coherence.IsByteRangeLock(held) {
-			s.FileLocks.Restore(held)
-		} else {
-			s.applyLock(held)
-		}
+		s.FileLocks.Restore(held)
 	}
 	for _, m := range state.Marks {
 		s.Marks.ReplayRecord(m.Position, &record.Record{Mark: &m})
 	}
-	for _, owner := range state.PageOwners {
-		s.Coherence.ApplyPageOwner(owner)
+	for _, use := range state.Uses {
+		s.Uses.Apply(use)
 	}
 	return nil
 }

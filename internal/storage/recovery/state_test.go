@@ -26,7 +26,7 @@ func TestLocksOfOneFileAreRestoredAndReplayedWithoutScans(t *testing.T) {
 	go func() {
 		err := s.SetSharedState(&state)
 		for index := range uint64(2 * lockCount) {
-			s.applyLock(makeLock(2, index/lockCount, index))
+			s.FileLocks.Apply(makeLock(2, index/lockCount, index))
 		}
 		result <- err
 	}()

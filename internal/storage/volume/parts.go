@@ -62,7 +62,7 @@ func (v *Volume) connectParts() {
 	v.view.Initialize(v.options.Clock)
 	v.resolver = &resolve.Resolver{Tree: v.tree, Keys: v.keys, Watch: v.watch, View: v.view}
 	v.coherence = &coherence.Manager{
-		Tables: v.state.Coherence, Sessions: v.state.Sessions, Holds: v.holds, Recalls: v.recalls, FileLocks: v.state.FileLocks, Keys: v.keys, Tree: v.tree,
+		Uses: v.state.Uses, Sessions: v.state.Sessions, Holds: v.holds, Recalls: v.recalls, FileLocks: v.state.FileLocks, Keys: v.keys, Tree: v.tree,
 		View: v.view, Resolver: v.resolver, Records: v.records, Lifecycle: v.lifecycle, Logger: v.options.Logger, StartTime: v.startTime,
 	}
 	v.listings = readdir.NewLister(v.tree, v.watch, v.progress, [16]byte(v.state.History.DeriveKey("directory offsets")), v.options.ListingCapacity)

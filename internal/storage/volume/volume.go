@@ -199,7 +199,7 @@ func (v *Volume) start() (err error) {
 		v.holds.AddSession(recovered.ID, true)
 		v.recalls.AddSession(recovered.ID, recovered.HasHadPages.Load())
 	}
-	v.state.Coherence.MarkInherited()
+	v.state.Uses.MarkInherited()
 	v.state.Marks.AwaitReplays()
 	v.connectParts()
 	v.committer.ReserveReplaySpace()
