@@ -252,3 +252,8 @@ So the mount's CPU time for each call now sets the tail. One worker alone, which
 In the publish they were the mirrored show's, as before. Its gain of 1.3 to 1.5 leaves it at 4.4 to 7.4 times its limit, with its primary over a third idle, so it still waits for something.
 
 The load takes 111 calls instead of 174, since a symlink no longer costs one. The overlapping validations and the weighing of caches were not measured by themselves.
+
+## Profiles at full size
+
+**The question.** With caches, what do a mount, a cache and the two busy primaries spend their CPU time on, and what do they wait for, when 4,000 mounts run the job?
+Each earlier run says only how busy they were. One machine cannot say: batch sizes, queues and wake-ups all depend on the number of mounts and on the round trip.
