@@ -116,4 +116,4 @@ So the feed costs little, and any 16,000 requests a second cost about the same.
 
 ## Not verified
 
-No kernel here has SELinux. Its status page was replaced by a file in the test. None can fold case either. A remount of the export with other atime or `noexec` options, and a mount inside it, reach the caches only when their entries expire.
+No kernel here has SELinux. Its status page was replaced by a file in the test. None can fold case either.

@@ -28,7 +28,7 @@ var feedBugs = []struct{ name, test, expectedFailure, original, replacement stri
 	{"a directory's pending times are filled", "TestChangeIsInFeedAndPendingBeforeItExecutes", "pending times were filled", "f.lockFile(file, keylock.List)", "f.lockFile(file, keylock.Read)"},
 	{
 		"a fill reads the position last", "TestFillPrecedesChangeThatOverlapsIt", "does not invalidate the fill",
-		"return cachewire.FillResult{}\n\t}\n\treturn result", "return cachewire.FillResult{}\n\t}\n\tresult.Position = f.Feed.GetPosition()\n\treturn result",
+		"== mountChangeCount {\n\t\t\treturn result", "== mountChangeCount {\n\t\t\tresult.Position = f.Feed.GetPosition()\n\t\t\treturn result",
 	},
 	{
 		"holds are granted after the read of the feed", "TestUnlinkSeesHoldOrValidationSeesUnlink", "has freed an open file",
@@ -41,7 +41,13 @@ var feedBugs = []struct{ name, test, expectedFailure, original, replacement stri
 	{"a validation passes an overdue mutation", "TestOverdueMutationRefusesEveryReply", "passed an overdue mutation", "isComplete && !f.View.Gate.MayHaveOverdue()", "isComplete"},
 	{"a validation passes with changes left", "TestOverflowOfFeedInvalidatesAll", "before its cache had all changes", "nextCursor, nextCursor == position", "nextCursor, true"},
 	{"an overflow goes unnoticed", "TestOverflowOfFeedInvalidatesAll", "overwritten changes are lost", "if position-cursor > Capacity {", "if false {"},
-	{"a foreign change goes unnoticed", "TestForeignChangeInvalidatesAll", "not in the feed", "externalState{changeCount: f.Watch.GetChangeCount()}", "externalState{}"},
+	{"a foreign change goes unnoticed", "TestForeignChangeInvalidatesAll", "not in the feed", "externalState{changeCount: f.Watch.GetChangeCount(), ", "externalState{"},
+	{"a remount goes unnoticed", "TestRemountInvalidatesAll", "remount is not in the feed", " && !f.hasMountChangedLocked() {", " {"},
+	{"a remount leaves the tree's flags", "TestRemountInvalidatesAll", "has the earlier flags", "\tt.mountFlags.Store(status.Flags)\n\texport,", "\texport,"},
+	{"a second remount hides the first", "TestRemountThatIsUndoneInvalidatesItsFills", "between two remounts stays valid", "mountChangeCount := f.recordMountChanges()", "mountChangeCount := f.external.mounts.ReadCount()"},
+	{"a mount inside the export goes unnoticed", "TestOnlyMountsInsideExportInvalidateAll", "mount is not in the feed", "parts = append(parts, \"/\"+path)", ""},
+	{"a mount elsewhere empties the caches", "TestOnlyMountsInsideExportInvalidateAll", "has emptied the caches", "err == nil && filepath.IsLocal(path) {\n\t\t\tparts", "err == nil {\n\t\t\tparts"},
+	{"chattr goes unnoticed on an older kernel", "TestCloseReportsFlagsThatTheKernelDoesNot", "flags is not in the feed", "w.handleClose(cmp.Or(file, directory))", "_ = cmp.Or(file, directory)"},
 	{
 		"a removed directory elsewhere empties the caches", "TestRemovedDirectoryOutsideExportInvalidatesOnlyItself", "has emptied the caches",
 		"w.notifyListener(directory)", "w.countChange()",

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/sys/mounttable"
 	"nelmark.example/nelfs/internal/wire/cachewire"
 )
 
@@ -15,20 +16,26 @@ var PolicyStatusPath = "/sys/fs/selinux/status"
 
 // externalChanges is the latest that the feed has of what happens outside the server.
 type externalChanges struct {
-	policyStatus *os.File // nil without SELinux
-	mu           sync.Mutex
-	recorded     atomic.Pointer[externalState] // replaced under mu, after its KeyAll
+	policyStatus *os.File                  // nil without SELinux
+	mounts       *mounttable.ChangeCounter // nil if the mount table cannot be opened
+
+	mu               sync.Mutex
+	recorded         atomic.Pointer[externalState] // replaced under mu, after its KeyAll
+	mountDescription string                        // from tree.RefreshMount, after recorded.mountChangeCount was read
 }
 
 type externalState struct {
-	changeCount  uint64   // of the watch
-	policyStatus [20]byte // struct selinux_kernel_status
+	changeCount      uint64   // of the watch
+	mountChangeCount uint64   // of the whole mount namespace
+	policyStatus     [20]byte // struct selinux_kernel_status
 }
 
 // Initialize must precede the first use of f, and Close must follow the last.
 func (f *Filler) Initialize() {
 	f.external.policyStatus, _ = os.Open(PolicyStatusPath) // nil after an error
+	f.external.mounts, _ = mounttable.NewChangeCounter()   // nil after an error
 	f.external.recorded.Store(new(f.readExternalState()))
+	f.external.mountDescription, _ = f.Tree.RefreshMount() // after an error, the next one differs
 	f.Watch.SetListener(func(file unix.FileHandle) {
 		for _, inode := range f.Tree.ListInodeNumbers(file) {
 			f.Feed.Append(cachewire.Key{Kind: cachewire.KeyInode, Inode: inode})
@@ -40,18 +47,32 @@ func (f *Filler) Initialize() {
 func (f *Filler) Close() {
 	if f != nil {
 		f.Watch.SetListener(nil)
+		f.external.mounts.Close()
 		_ = f.external.policyStatus.Close() // it was only read, or is nil
 	}
 }
 
 // CanTrackChanges reports whether the server notices other processes' changes. Otherwise each validation would empty its cache.
-func (f *Filler) CanTrackChanges() bool { return f.Watch.IsWatching() }
+func (f *Filler) CanTrackChanges() bool { return f.Watch.IsWatching() && f.external.mounts != nil }
+
+// Subscribe makes the feed record each change, until unsubscribe.
+func (f *Filler) Subscribe() (unsubscribe func(), _ error) {
+	stopWatch, err := f.Watch.WatchFlagChanges()
+	if err != nil {
+		return nil, err
+	}
+	f.Feed.Subscribe()
+	return func() {
+		f.Feed.Unsubscribe()
+		stopWatch()
+	}, nil
+}
 
 // MayCheckRoot reports whether a cache's verdicts for uid 0 are the primary's. A security policy can deny the server root's capabilities.
 func (f *Filler) MayCheckRoot() bool { return f.external.policyStatus == nil }
 
 func (f *Filler) readExternalState() externalState {
-	state := externalState{changeCount: f.Watch.GetChangeCount()}
+	state := externalState{changeCount: f.Watch.GetChangeCount(), mountChangeCount: f.external.mounts.ReadCount()}
 	if status := f.external.policyStatus; status != nil {
 		var content [len(state.policyStatus)]byte
 		_, _ = status.ReadAt(content[:], 0) // after an error it differs
@@ -63,12 +84,39 @@ func (f *Filler) readExternalState() externalState {
 // RecordExternalChanges returns once the feed has each change by another process that has returned.
 func (f *Filler) RecordExternalChanges() {
 	f.Watch.Refresh()
+	f.recordExternalState()
+}
+
+func (f *Filler) recordExternalState() {
 	f.external.mu.Lock()
 	defer f.external.mu.Unlock()
-	if state := f.readExternalState(); state != *f.external.recorded.Load() {
-		f.Feed.Append(cachewire.Key{Kind: cachewire.KeyAll})
-		f.external.recorded.Store(new(state))
+	state, recorded := f.readExternalState(), *f.external.recorded.Load()
+	if state == recorded {
+		return
 	}
+	if state.mountChangeCount != recorded.mountChangeCount && !f.hasMountChangedLocked() {
+		recorded.mountChangeCount = state.mountChangeCount // a server's other mounts must not empty its caches
+	}
+	if state != recorded {
+		f.Feed.Append(cachewire.Key{Kind: cachewire.KeyAll})
+	}
+	f.external.recorded.Store(new(state))
+}
+
+func (f *Filler) hasMountChangedLocked() bool {
+	description, err := f.Tree.RefreshMount()
+	hasChanged := err != nil || description != f.external.mountDescription
+	f.external.mountDescription = description
+	return hasChanged
+}
+
+// recordMountChanges returns the mount table's count of changes, once the feed and the tree have those. If that is
+// still the count after a fill, the fill has seen the recorded mounts. Otherwise a second remount could hide the first.
+func (f *Filler) recordMountChanges() (mountChangeCount uint64) {
+	if mountChangeCount = f.external.mounts.ReadCount(); mountChangeCount != f.external.recorded.Load().mountChangeCount {
+		f.recordExternalState()
+	}
+	return mountChangeCount
 }
 
 // AreExternalChangesRecorded returns true only if RecordExternalChanges would do nothing. It never waits.

@@ -2,7 +2,7 @@
 // Package cachewire has the protocol.
 //
 // Invariants:
-//   - A fill reads the feed's position before anything else. It then takes the shared locks that a call would, but never
+//   - A fill reads the feed's position before any file. It then takes the shared locks that a call would, but never
 //     waits for one, or for the log: it refuses instead. So each change either has ended before the fill, or has a later position.
 //   - A fill shows only what a call on the primary could see at that time, so only durable writes.
 //   - A fill changes nothing, not even an atime.
@@ -23,6 +23,7 @@ import (
 	"nelmark.example/nelfs/internal/storage/readpath"
 	"nelmark.example/nelfs/internal/storage/resolve"
 	"nelmark.example/nelfs/internal/storage/tree"
+	"nelmark.example/nelfs/internal/storage/treewatch"
 	"nelmark.example/nelfs/internal/wire/cachewire"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -30,7 +31,9 @@ import (
 const (
 	// EntryLifetime bounds the lag of what no change announces: st_blocks, and
 	// the atime updates and mapped stores of a process on the server.
-	EntryLifetime = time.Minute
+	EntryLifetime = treewatch.MaxFlagChangeAge
+	// maxFillAttemptCount bounds the repetitions of a fill that overlaps changes of the mount table.
+	maxFillAttemptCount = 3
 	// A store to a mapping sets the ctime unless its page is dirty, which it is for about half a minute. So the data of a
 	// file whose ctime is older than settledAge changes only together with its page version, and may be kept longer.
 	settledAge, settledDataLifetime = 10 * time.Minute, time.Hour
@@ -56,11 +59,17 @@ var errRefused = errors.New("the key has a pending change, or the file cannot be
 // Fill executes any fill except FillAccount. buffer has room for the data of a FillData. It may wait for the disk.
 func (f *Filler) Fill(request *cachewire.Fill, buffer []byte) cachewire.FillResult {
 	defer f.Progress.AddCall().RemoveCall()
-	result := cachewire.FillResult{Position: f.Feed.GetPosition(), Lifetime: EntryLifetime}
-	if f.fillResult(request, buffer, &result) != nil {
-		return cachewire.FillResult{}
+	for range maxFillAttemptCount {
+		mountChangeCount := f.recordMountChanges()
+		result := cachewire.FillResult{Position: f.Feed.GetPosition(), Lifetime: EntryLifetime}
+		if f.fillResult(request, buffer, &result) != nil {
+			break
+		}
+		if f.external.mounts.ReadCount() == mountChangeCount {
+			return result
+		}
 	}
-	return result
+	return cachewire.FillResult{}
 }
 
 func (f *Filler) fillResult(request *cachewire.Fill, buffer []byte, result *cachewire.FillResult) error {

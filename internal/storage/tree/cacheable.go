@@ -2,25 +2,50 @@ package tree
 
 import (
 	"errors"
+	"fmt"
 	"math"
+	"os"
+	"path/filepath"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/sys/mounttable"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
 // GetAccessTimeValidity returns for how long no read updates the atime of a file that keeps
 // its attributes. It is not positive if the next read may. See relatime_need_update in Linux.
 func (t *Tree) GetAccessTimeValidity(a *protocol.Attributes) time.Duration {
-	switch {
-	case t.mountFlags&unix.ST_NOATIME != 0, t.mountFlags&unix.ST_NODIRATIME != 0 && a.IsDirectory():
+	switch flags := t.mountFlags.Load(); {
+	case flags&unix.ST_NOATIME != 0, flags&unix.ST_NODIRATIME != 0 && a.IsDirectory():
 		return math.MaxInt64
-	case t.mountFlags&unix.ST_RELATIME == 0, a.AccessTime.Compare(a.ModifyTime) <= 0, a.AccessTime.Compare(a.ChangeTime) <= 0:
+	case flags&unix.ST_RELATIME == 0, a.AccessTime.Compare(a.ModifyTime) <= 0, a.AccessTime.Compare(a.ChangeTime) <= 0:
 		return 0
 	}
 	const maxAgeSeconds, maxValiditySeconds = 24 * 60 * 60, 1 << 32
 	return time.Duration(min(max(a.AccessTime.Seconds-time.Now().Unix(), -maxAgeSeconds), maxValiditySeconds)+maxAgeSeconds-1) * time.Second
+}
+
+// RefreshMount follows a change of the mount table. It returns a text that changes with
+// the flags of the export's mount, and with the set of mountpoints inside the export.
+func (t *Tree) RefreshMount() (description string, _ error) {
+	var status unix.Statfs_t
+	if err := unix.Fstatfs(t.rootFD, &status); err != nil {
+		return "", err
+	}
+	t.mountFlags.Store(status.Flags)
+	export, linkErr := os.Readlink(fmt.Sprintf("/proc/self/fd/%d", t.rootFD))
+	mounts, tableErr := mounttable.Read()
+	var parts []string
+	for _, mount := range mounts {
+		if mount.ID == t.mountID {
+			parts = append(parts, mount.Options...)
+		} else if path, err := filepath.Rel(export, mount.Path); mount.ParentID == t.mountID && err == nil && filepath.IsLocal(path) {
+			parts = append(parts, "/"+path)
+		}
+	}
+	return fmt.Sprintf("%x %q", status.Flags, parts), errors.Join(linkErr, tableErr)
 }
 
 // caseFoldFlag is FS_CASEFOLD_FL.

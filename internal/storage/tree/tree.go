@@ -16,6 +16,7 @@ import (
 	"math"
 	"os"
 	"sync"
+	"sync/atomic"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -39,8 +40,8 @@ type Tree struct {
 	mountID        int
 	rootFD         int
 	fileSystemType int64
-	mountFlags     int64    // from statfs, at Open
-	ext4Device     *os.File // nil on other file systems
+	mountFlags     atomic.Int64 // from statfs, at Open or RefreshMount
+	ext4Device     *os.File     // nil on other file systems
 	device         uint64
 	nodev          *nodevMount // may be nil
 	allocationLock *sync.RWMutex
@@ -70,7 +71,8 @@ func (t *Tree) identifyRoot() (err error) {
 	if err := unix.Fstat(t.rootFD, &rootStatus); err != nil {
 		return err
 	}
-	t.device, t.allocationLock, t.mountFlags = rootStatus.Dev, getAllocationLock(rootStatus.Dev), status.Flags
+	t.device, t.allocationLock = rootStatus.Dev, getAllocationLock(rootStatus.Dev)
+	t.mountFlags.Store(status.Flags)
 	if t.fileSystemType = status.Type; status.Type == unix.EXT4_SUPER_MAGIC {
 		t.ext4Device = openExt4Device(rootStatus.Dev)
 	}

@@ -1,6 +1,7 @@
 package treewatch
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -36,9 +37,10 @@ type eventQueue struct {
 	// isDraining is set from before an event leaves the kernel until it has been handled.
 	isDraining, isClosed atomic.Bool
 
-	mu      spin.Mutex
-	watches []*Watch
-	buffer  []byte
+	mu                spin.Mutex
+	watches           []*Watch
+	buffer            []byte
+	closeWatcherCount int
 }
 
 var (
@@ -180,17 +182,16 @@ func (q *eventQueue) assumeChangesLocked() {
 
 var ownPID = int32(unix.Getpid())
 
-// cutEvent returns the process and the information records of the first of events.
-func cutEvent(events []byte) (pid int32, record, rest []byte) {
-	var event unix.FanotifyEventMetadata // events are aligned to only 4 bytes
+// cutEvent returns the header and the information records of the first of events, which are aligned to only 4 bytes.
+func cutEvent(events []byte) (event unix.FanotifyEventMetadata, record, rest []byte) {
 	copy(unsafe.Slice((*byte)(unsafe.Pointer(&event)), unsafe.Sizeof(event)), events)
-	return event.Pid, events[event.Metadata_len:event.Event_len], events[event.Event_len:]
+	return event, events[event.Metadata_len:event.Event_len], events[event.Event_len:]
 }
 
 func areOwnEvents(events []byte) bool {
 	for len(events) > 0 {
-		pid, record, rest := cutEvent(events)
-		if events = rest; pid != ownPID || len(record) == 0 {
+		event, record, rest := cutEvent(events)
+		if events = rest; event.Pid != ownPID || len(record) == 0 {
 			return false
 		}
 	}
@@ -199,14 +200,20 @@ func areOwnEvents(events []byte) bool {
 
 func (q *eventQueue) handleEventsLocked(events []byte) {
 	for len(events) > 0 {
-		pid, record, rest := cutEvent(events)
+		event, record, rest := cutEvent(events)
 		switch events = rest; {
 		case len(record) == 0: // FAN_Q_OVERFLOW
 			q.assumeChangesLocked()
-		case pid != ownPID:
+		case event.Pid != ownPID:
 			directory, file := parseRecords(record)
 			for _, w := range q.watches {
-				identity.RunAsRoot(func() { w.handleEvent(pid, directory, file) })
+				identity.RunAsRoot(func() {
+					if event.Mask&^closeMask == 0 {
+						w.handleClose(cmp.Or(file, directory))
+					} else {
+						w.handleEvent(event.Pid, directory, file)
+					}
+				})
 			}
 		}
 	}
