@@ -92,6 +92,9 @@ var injectedBugs = map[string]struct{ test, original, replacement string }{
 	"slow caches get an equal share of calls": {
 		"TestSlowCachesMakeNoTail", "weight := 1 / (ratio * ratio * ratio)", "weight := ratio / ratio",
 	},
+	"each call changes its cache": {
+		"TestConsecutiveCallsRarelyChangeTheirCache", "r.run.cost >= maxRunCost*weight", "r.run.cost >= weight",
+	},
 	"a pause lengthens the timeout": {
 		"TestPausesLeaveTheTimeoutShort", "roundTrip = min(roundTrip, e.maxSample)", "",
 	},

@@ -89,6 +89,29 @@ func TestSlowerCacheGetsFewerCalls(t *testing.T) {
 	})
 }
 
+// TCP acknowledges a reply in a packet of its own, unless the next request goes to the same cache.
+func TestConsecutiveCallsRarelyChangeTheirCache(t *testing.T) {
+	runTest(t, 4, func(t *testing.T, f *fixture) {
+		m := f.startAttachedMount()
+		f.change(func(s *server) {
+			s.replyDelay, s.changeReply = 20*roundTrip, func(_ *protocol.Request, reply *protocol.Reply) { reply.IsPopular = true }
+		})
+		countRuns := func(callCount int, length uint64) int {
+			var servers []string
+			for index := range 2 * callCount {
+				request := newRead(0)
+				request.Length = length
+				if serverName, _ := m.measureCall(request); index >= callCount {
+					servers = append(servers, serverName)
+				}
+			}
+			return len(slices.Compact(servers))
+		}
+		require.InDelta(t, 20, countRuns(480, nameSize), 2)
+		require.Equal(t, 20, countRuns(20, protocol.CacheChunkSize), "large reads do not use several links")
+	})
+}
+
 func TestLargeReadIsSplitAtChunksAndNotLocked(t *testing.T) {
 	runTest(t, 4, func(t *testing.T, f *fixture) {
 		const size = 16 * protocol.CacheChunkSize

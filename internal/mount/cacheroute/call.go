@@ -27,10 +27,10 @@ type Call struct {
 	tag     uint64 // on the main connection
 	request protocol.Request
 	// These are constant, and for Await.
-	firstLink  *link
-	isInline   bool
-	hedgeDelay time.Duration // zero if the call is not to be hedged
+	firstLink *link
+	isInline  bool
 
+	hedgeAt      time.Time   // zero if the call is not to be hedged
 	attempts     []*exchange // those that are unanswered and not canceled
 	attemptCount int         // all that were started
 	hasEnded     bool
@@ -44,8 +44,8 @@ func (r *Router) Start(request *protocol.Request) *Call {
 	if r.pool.options.IsRandom && rand.N(2) == 0 {
 		return nil
 	}
-	call := &Call{router: r, tag: request.Tag, request: *request}
-	l := call.addAttemptLocked(time.Now())
+	call, now := &Call{router: r, tag: request.Tag, request: *request}, time.Now()
+	l := call.addAttemptLocked(now)
 	if l == nil {
 		return nil
 	}
@@ -53,50 +53,44 @@ func (r *Router) Start(request *protocol.Request) *Call {
 	r.hedgeCredit = min(r.hedgeCredit+1, maxHedgeBurst*hedgeCost)
 	// A read is never hedged: it would double the bytes, and make a second cache fetch its chunk.
 	if delay := max(minHedgeDelay, l.roundTrip.getUpperBound()); request.Op != protocol.OpRead && delay <= maxHedgeDelay && r.hedgeCredit >= hedgeCost {
-		call.hedgeDelay = delay
+		call.hedgeAt = now.Add(delay)
+		l.scheduleCheckLocked(delay, now)
 	}
 	return call
 }
 
-// Await sends the request, and polls for its reply for up to pollTime. It returns once done is closed, or
-// once the call needs no more of its caller: after at most maxHedgeDelay, unless pollTime is longer.
+// Await sends the request, and polls for its reply until done is closed, for up to pollTime.
 func (c *Call) Await(pollTime time.Duration, done <-chan struct{}) {
-	start := time.Now()
-	isAnswered := func() bool {
+	if c.firstLink.stream.FlushRequests(c.isInline); pollTime == 0 {
+		return
+	}
+	c.firstLink.receiver.PollUntil(pollTime, func() bool {
 		select {
 		case <-done:
 			return true
 		default:
 			return false
 		}
-	}
-	if c.firstLink.stream.FlushRequests(c.isInline); pollTime > 0 {
-		c.firstLink.receiver.PollUntil(pollTime, isAnswered)
-	}
-	if c.hedgeDelay == 0 || isAnswered() {
-		return
-	}
-	timer := time.NewTimer(c.hedgeDelay - time.Since(start))
-	defer timer.Stop()
-	select {
-	case <-done:
-	case <-timer.C:
-		c.hedge()
-	}
+	})
 }
 
-func (c *Call) hedge() {
+// hedgeLocked hedges the call if that is due. Otherwise it returns the time until then, or idleTimeout.
+// The link's timer runs it, since a timer for each call would wake Go's poller for each.
+func (c *Call) hedgeLocked(now time.Time) time.Duration {
 	r := c.router
-	r.pool.mu.Lock()
-	defer r.pool.mu.Unlock()
-	if c.hasEnded || c.attemptCount > 1 || r.hedgeCredit < hedgeCost {
-		return
+	if c.hedgeAt.IsZero() || c.attemptCount > 1 {
+		return idleTimeout
+	} else if now.Before(c.hedgeAt) {
+		return c.hedgeAt.Sub(now)
 	}
-	if l := c.addAttemptLocked(time.Now()); l != nil {
-		r.hedgeCredit -= hedgeCost
-		r.counters.HedgeCount.Add(1)
-		go l.stream.Flush()
+	if c.hedgeAt = (time.Time{}); r.hedgeCredit >= hedgeCost {
+		if l := c.addAttemptLocked(now); l != nil {
+			r.hedgeCredit -= hedgeCost
+			r.counters.HedgeCount.Add(1)
+			go l.stream.Flush()
+		}
 	}
+	return idleTimeout
 }
 
 // Withdraw ends the call without a reply. It returns false if the call has already ended.

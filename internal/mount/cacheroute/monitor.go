@@ -28,6 +28,8 @@ const (
 	maxHeartbeatDelay = 2 * time.Second
 	// idleTimeout without a call closes a link.
 	idleTimeout = time.Minute
+	// trafficSampleInterval is far below the time in which a link reaches its traffic limit.
+	trafficSampleInterval = 100 * time.Millisecond
 )
 
 var errSilent = errors.New("it has not answered a heartbeat for " + closeTimeout.String())
@@ -38,6 +40,7 @@ type monitorState struct {
 	checkAt    time.Time // when timer fires
 	lastCallAt time.Time
 	lastHeard  time.Time
+	sampledAt  time.Time // of link.traffic
 	heartbeat  *exchange // nil unless one is unanswered
 	answeredAt time.Time // of the latest heartbeat
 	// isSilent: the link has timed out, and gets no calls until a frame arrives. The unanswered heartbeat is the probe.
@@ -97,7 +100,10 @@ func (l *link) check() {
 		return
 	}
 	state, now := &l.monitor, time.Now()
-	l.stream.SampleTraffic(&l.traffic)
+	if now.Sub(state.sampledAt) >= trafficSampleInterval {
+		l.stream.SampleTraffic(&l.traffic)
+		state.sampledAt = now
+	}
 	if l.traffic.GetMaxSize() >= l.pool.options.MaxTrafficSize || l.attemptCount == 0 && now.Sub(state.lastCallAt) >= idleTimeout {
 		l.closeLocked(nil)
 		return
@@ -105,6 +111,11 @@ func (l *link) check() {
 	delay := l.checkCallsLocked(now)
 	if state.heartbeat != nil {
 		delay = l.checkSilenceLocked(now)
+	}
+	for _, e := range l.exchanges {
+		if e.call != nil {
+			delay = min(delay, e.call.hedgeLocked(now))
+		}
 	}
 	if !l.isClosed {
 		state.checkAt = now.Add(delay)

@@ -44,6 +44,7 @@ type Router struct {
 	isClosed    bool
 
 	popularFiles map[protocol.FileID]bool
+	run          callRun
 	hedgeCredit  int
 	slots        slotTable
 	probes       probeHistory

@@ -1,6 +1,7 @@
 package cacheroute
 
 import (
+	"cmp"
 	"hash/fnv"
 	"math/rand/v2"
 	"slices"
@@ -23,6 +24,8 @@ const (
 	slowRoundTrip                   = 4 * time.Millisecond
 	// maxRoundTripRatio bounds the ratio of two caches' round trips, so that the slower one still gets samples.
 	maxRoundTripRatio = 3
+	// The fastest cache gets runs of maxRunCost calls. Each readSizePerCost bytes count as one more, so large reads use several links.
+	maxRunCost, readSizePerCost = 24, 32 << 10
 )
 
 // hashName and mixBits must be the same in all releases, or their mounts would disagree on the owners of chunks.
@@ -118,29 +121,37 @@ func (r *Router) selectCacheLocked(call *Call, now time.Time) *attachment {
 	}
 	switch {
 	case usable.count > 0:
-		return selectFasterLocked(usable.getFirst(preferredCount))
+		return r.selectOwnLocked(call, usable.getFirst(preferredCount))
 	case len(call.attempts) == 0 && r.mustSparePrimaryLocked(call, now):
 		return suspects.attachments[0]
 	}
 	return nil
 }
 
-// selectFasterLocked divides calls in inverse proportion to the cubes of the round trips, which evens those out. With the
-// round trips themselves, a mount would wait as long for its slow cache as for its fast one.
-func selectFasterLocked(candidates []*attachment) (selected *attachment) {
+// callRun is the consecutive calls that a Router gives to one of its own caches. Each request then acknowledges the previous
+// reply. With a choice for each call, TCP's own acknowledgements were a fifth of a farm's packets.
+type callRun struct {
+	cache *attachment
+	cost  float64
+}
+
+// selectOwnLocked takes candidates in turn, with runs in inverse proportion to the cubes of their round trips, which evens
+// those out. With the round trips themselves, a mount would wait as long for its slow cache as for its fast one.
+func (r *Router) selectOwnLocked(call *Call, candidates []*attachment) *attachment {
 	getTime := func(a *attachment) float64 { return float64(a.link.roundTrip.mean + 1) }
-	fastestTime, totalWeight := getTime(candidates[0]), 0.0
-	for _, a := range candidates {
-		fastestTime = min(fastestTime, getTime(a))
+	fastest := slices.MinFunc(candidates, func(a, b *attachment) int { return cmp.Compare(getTime(a), getTime(b)) })
+	if len(candidates) == 1 || call.attemptCount > 0 {
+		return fastest
 	}
-	for _, a := range candidates {
-		ratio := min(getTime(a)/fastestTime, maxRoundTripRatio)
-		weight := 1 / (ratio * ratio * ratio)
-		if totalWeight += weight; rand.Float64()*totalWeight < weight {
-			selected = a
-		}
+	index := slices.Index(candidates, r.run.cache)
+	ratio := min(getTime(candidates[max(index, 0)])/getTime(fastest), maxRoundTripRatio)
+	if weight := 1 / (ratio * ratio * ratio); index < 0 || r.run.cost >= maxRunCost*weight {
+		r.run = callRun{cache: candidates[(index+1)%len(candidates)]}
 	}
-	return selected
+	if r.run.cost++; call.request.Op == protocol.OpRead {
+		r.run.cost += float64(call.request.Length) / readSizePerCost
+	}
+	return r.run.cache
 }
 
 // notePopularityLocked follows each reply of a cache.
