@@ -25,7 +25,7 @@ A linker such as mold sizes its output with `ftruncate`, maps it, closes the des
 - **Readahead leaves 1 MiB to faults**, and never recalls.
 - **A page can need more than a page.** The first version counted 4 KiB, and a tester's 15 of 44 processes lost stores under XFS's `extsize 1m`. Holes are now rounded to the block, ext4's cluster or that hint. A write computes its exact size only within 8 GiB of a shortage, which is the most that the hint can add.
 - **A write can take more than its size.** XFS allocates beyond an appended file's end. A write that leaves the ledger short therefore frees such blocks at once ([outages-11](bugs/outages-11.md)).
-- **After a restart, a guess must not take the disk.** The first version reserved all holes of each owned file. One dead workstation with a large sparse file then made every write give `ENOSPC` for its whole lease. All inherited reservations of a disk now take at most three quarters of its space; a cap for each file lost to ten such files. Logging the reserved size would be exact, at a new record type and a flush for each doubling.
+- **After a restart, a guess must not take the disk.** The first version reserved all holes of each owned file. One dead workstation with a large sparse file then made every write give `ENOSPC` for its whole lease. The second gave all of them three quarters of the disk's space, the smallest first; a cap for each file lost to ten such files. That left later files without any, so nothing recalled them, and healthy owners lost stores ([readers-3](bugs/readers-3.md)). Now the first shortage recalls all owners, and only those that are silent for 10 s share the three quarters. Logging the reserved size would be exact, at a new record type and a flush for each doubling.
 - **One ledger for each file system**, since volumes share disks.
 - **A mount of 06d6d31** never gets `ENOSPC` from a read, since it cannot tell the server which processes are exempt. Its reads are counted, except those that it fetches ahead.
 

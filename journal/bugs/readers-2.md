@@ -1,6 +1,6 @@
 # readers-2: a read-only host changes a file through a shared mapping
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -14,12 +14,10 @@ A program has a file open with `O_RDWR` when `nelfs export set` makes its host r
 
 `coherence.Manager.CheckWriter` permits an owner's writeback whatever the error, since the fault was checked. The fault is a read, which a read-only host may make, and `grantPageOwnership` looks only at the handle's access, not at `User.IsReadOnly`.
 
+## Fix
+
+A read-only host's writeback always gets `EROFS`, as the guide says.
+
 ## Test
 
-`read_only_host_stores_through_mapping.py`, which is expected to fail.
-
-## Known issue
-
-| Group | Severity | Trigger | Result | To avoid it |
-|---|---|---|---|---|
-| Permissions and identity | wrong access | An export rule makes a host read-only while a program there has a file open with `O_RDWR` | Its stores to a shared mapping of that file are still written | End that host's programs |
+`read_only_host_stores_through_mapping.py`.

@@ -1,6 +1,6 @@
 # readers-3: after a restart, stores to holes can have no reservation
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -16,12 +16,10 @@ With 80 MiB free, one workstation has 8 MiB of stores to a sparse file, and anot
 
 `reservation.Account.Inherit` gives its budget, three quarters of the free space, to the smallest files first, so the others get no entry. `Reclaim` recalls only files with an entry. An allocation therefore races with the writeback that follows their owners' reconnection.
 
+## Fix
+
+Each owner's file has all its holes reserved until the first shortage, which recalls all of them. Only owners that stay silent for 10 s share three quarters of the space that was free at the start. Taking those three quarters of the space at the shortage cut a reservation that had fitted, which `TestStoresKeepTheirSpaceThroughARestart` found.
+
 ## Test
 
-`restart_gives_space_of_stores_to_sparse_file.py`, which is expected to fail.
-
-## Known issue
-
-| Group | Severity | Trigger | Result | To avoid it |
-|---|---|---|---|---|
-| Shared mappings | lost data | A server restarts while the holes of the files with mapped stores exceed three quarters of the free space, and the volume fills before their writeback | Stores are lost; only `msync`, `fsync` and `close` report it | `fallocate` first |
+`restart_gives_space_of_stores_to_sparse_file.py`.

@@ -32,4 +32,4 @@ On a full volume, a load from a hole gives `SIGBUS` too if the process has a wri
 |---|---|---|---|---|
 | Shared mappings | lost data | Between a store to a hole and its writeback, a quota is reached, or a program on the server or another volume's standby fills the disk | The store is lost; only `msync`, `fsync` and `close` report it | `fallocate` first |
 | Shared mappings | lost data | On a full volume, a process stores to reflinked blocks, or to a hole that a process without a writable mapping has just read, or through a mount of the second release | The store is lost; only `msync`, `fsync` and `close` report it | `fallocate` first; upgrade the mount |
-| Shared mappings | lost data | A server restarts while a silent workstation has stores to holes that need over three quarters of the free space, and others fill the rest | Some of those stores are lost; only `msync`, `fsync` and `close` report it | `fallocate` first |
+| Shared mappings | lost data | A server restarts while workstations that stay silent for 10 s have mapped files whose holes exceed three quarters of the free space, and others fill the rest | Some of those stores are lost; only `msync`, `fsync` and `close` report it | `fallocate` first |

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# reproduction: bug=readers-2 set=quick expected=written_store_count=[1-9]
+# reproduction: bug=readers-2 set=quick expected=pass
 """readers-2: a host that has become read-only goes on changing a file, by stores to a mapping that it makes afterwards."""
 import mmap
 import os

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# reproduction: bug=readers-3 set=quick expected=lost_size=[1-9]
+# reproduction: bug=readers-3 set=quick expected=pass
 """readers-3: after a restart, stores that need a tenth of the free space are lost if a smaller sparse file has an owner too.
 
 CONTROL=1 omits the store to the other file.

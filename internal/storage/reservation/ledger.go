@@ -9,7 +9,7 @@
 // allocations, unless no page is reserved or a reservation was forced. Whoever would break that first
 // has the owners write back and drop their pages, which shows how much of the space they really need.
 //
-// Lock order: a volume's key locks, ledger.mu, and then the tables that ReleaseIf consults.
+// Lock order: ledger.settleMu, a volume's key locks, ledger.mu, and then the tables that ReleaseIf consults.
 package reservation
 
 import (
@@ -45,8 +45,12 @@ const (
 type ledger struct {
 	reservedSize, pendingSize atomic.Int64
 
+	settleMu sync.Mutex // held during settleEstimates
+
 	mu    sync.Mutex
 	files map[fileKey]*pageSet // their sizes add up to reservedSize
+	// inheritedBudget is three quarters of the space that was free at the latest Inherit.
+	inheritedBudget int64
 }
 
 type fileKey struct {
@@ -101,29 +105,6 @@ func (a *Account) Reserve(file protocol.FileID, holes []tree.Extent, spareSize u
 	pages.add(holes)
 	l.files[key] = pages
 	return true
-}
-
-// Inherit reserves the bytes in sizes until Release, for files whose owners got their pages from an earlier server process.
-// It precedes the account's other calls. The sizes are only upper bounds, and an owner may be gone for its whole
-// lease. So all such reservations on a file system take at most three quarters of its space, the smallest first.
-func (a *Account) Inherit(sizes map[protocol.FileID]uint64) {
-	l := a.ledger
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	var inheritedSize int64
-	for _, pages := range l.files {
-		inheritedSize += pages.inheritedSize
-	}
-	budget := (inheritedSize-a.getShortfall(0))/4*3 - inheritedSize
-	for _, file := range slices.SortedFunc(maps.Keys(sizes), func(a, b protocol.FileID) int {
-		return cmp.Or(cmp.Compare(sizes[a], sizes[b]), cmp.Compare(a.Inode, b.Inode))
-	}) {
-		if size := min(int64(sizes[file]), budget); size > 0 {
-			l.files[fileKey{a, file}] = &pageSet{size: size, inheritedSize: size}
-			l.reservedSize.Add(size)
-			budget -= size
-		}
-	}
 }
 
 // Consume ends the reservation of the pages in written, which now have their blocks.
@@ -191,6 +172,7 @@ func (a *Account) IsShort(spareSize uint64) bool {
 //
 // Meanwhile only a forced Reserve can add to the shortfall, so the caller may allocate after a true result.
 func (a *Account) Reclaim(deadline time.Time) bool {
+	a.settleEstimates(deadline)
 	a.ledger.mu.Lock()
 	sizes := make(map[fileKey]int64, len(a.ledger.files))
 	for key, pages := range a.ledger.files {

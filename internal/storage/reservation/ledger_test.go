@@ -93,15 +93,27 @@ func TestSilentOwnerKeepsItsSpace(t *testing.T) {
 	require.False(t, account.Reclaim(getDeadline()))
 }
 
-func TestInheritedReservationsLeaveAQuarterOfTheDisk(t *testing.T) {
+func TestSilentOwnersOfInheritedReservationsLeaveAQuarterOfTheDisk(t *testing.T) {
 	d := newDisk()
+	d.silentInode = 3
 	var account *Account
 	for range 3 {
 		account = d.addVolume()
 		account.Inherit(map[protocol.FileID]uint64{{Inode: 1}: 1 << 40, {Inode: 2}: mebibyte, {Inode: 3}: 1 << 62})
 	}
+	require.True(t, account.Reclaim(getDeadline()))
 	require.False(t, account.IsShort(2*mebibyte))
 	require.True(t, account.IsShort(3*mebibyte))
+}
+
+func TestAllocationRecallsEachInheritedReservation(t *testing.T) {
+	d := newDisk()
+	account := d.addVolume()
+	account.Inherit(map[protocol.FileID]uint64{{Inode: 1}: d.availableSize, {Inode: 2}: 2 * d.availableSize})
+	account.BeginAllocation(mebibyte)
+	require.True(t, account.IsShort(0))
+	require.True(t, account.Reclaim(getDeadline()))
+	require.ElementsMatch(t, []uint64{1, 2}, d.recalledInodes)
 }
 
 func TestPageSetMatchesAModel(t *testing.T) {

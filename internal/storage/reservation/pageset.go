@@ -18,6 +18,7 @@ type pageSet struct {
 	words         map[uint64]uint64 // by the index of their first page ÷ pagesPerWord; none is zero
 	size          int64             // of those pages in bytes, plus inheritedSize
 	inheritedSize int64             // see Account.Inherit
+	isEstimate    bool              // inheritedSize has not been limited
 }
 
 // getMasks yields the word index and the bits of the pages that extents touch. They are sorted and disjoint, so no page is repeated.
