@@ -37,7 +37,10 @@ primary had removed is in neither journal with its data, and after an interrupti
 
 The hard case is a crash. The server's own last changes are then in the gap too, and the files that it was appending to are the large ones. The log explains them, if their ctime is
 not after the log's last write, plus 0.1 s for a deferred write. A test found that window at once, with a script that ran straight after a stop: a primary with a standby stops by
-failing its volume, which was taken for a crash. A process that is still alive now stores the exact time. For a real crash the window remains, for inodes above 64 KiB.
+failing its volume, which was taken for a crash. A process that is still alive now stores the exact time.
+
+For a real crash that left a window, which was a wrong answer ([mirror-14](bugs/mirror-14.md)), so the rule is gone. A time stamp after each change would have shrunk the window to one clock tick, for two more
+system calls each. Comparing such files only once in sync would have let a replica with wrong data be promoted. So a crash now costs a comparison of the files and directories that changed in its last 5 s.
 
 ## What a review of the design found
 

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/storage/backing"
 	"nelmark.example/nelfs/internal/storage/treewatch"
@@ -270,10 +271,21 @@ func (p *journaledPair) startAppends() *workload {
 	return w
 }
 
+// saveJournals stores that both trees were watched until after their latest ctimes.
+func (p *journaledPair) saveJournals() {
+	var coarse unix.Timespec
+	for now := time.Now(); coarse.Nano() <= now.UnixNano(); time.Sleep(time.Millisecond) {
+		require.NoError(p.t, unix.ClockGettime(unix.CLOCK_REALTIME_COARSE, &coarse))
+	}
+	if require.NoError(p.t, p.volume.GetJournal().Save()); p.standby != nil {
+		require.NoError(p.t, p.standby.GetJournal().Save())
+	}
+}
+
 func TestCatchUpReadsOnlyWhatHasChanged(t *testing.T) {
 	runOnJournaledPairs(t, func(t *testing.T, p *journaledPair) {
 		for name, runAbsence := range absences {
-			// The calls end before each fault. A crash between a write and its record may cost a comparison of that file.
+			// The calls end before each fault. A crash between a write and the journal's next save may cost a comparison of that file.
 			load := &restartableLoad{begin: func() *workload {
 				w := p.startAppends()
 				for w.callCount.Load() == 0 {
@@ -281,6 +293,7 @@ func TestCatchUpReadsOnlyWhatHasChanged(t *testing.T) {
 				}
 				w.stop()
 				require.NoError(t, p.volume.EndDeferral())
+				p.saveJournals()
 				return w
 			}}
 			load.start()
@@ -319,15 +332,12 @@ func (p *journaledPair) makeForeignChanges(disk *machine.Machine) {
 
 func TestCatchUpFindsForeignChanges(t *testing.T) {
 	runOnJournaledPairs(t, func(t *testing.T, p *journaledPair) {
-		// The log explains a ctime up to 0.1 s after its last write.
-		const crashMargin = 200 * time.Millisecond
 		for name, change := range map[string]func(){
 			"running standby": func() { p.makeForeignChanges(p.disks[1]); p.disconnectStandby() },
 			"running primary": func() { p.makeForeignChanges(p.disks[0]); p.disconnectStandby() },
 			"stopped standby": func() { p.stopStandby(); p.makeForeignChanges(p.disks[1]) },
 			"standby after a power loss": func() {
 				p.cutPower(p.disks[1], p.stopStandby)
-				time.Sleep(crashMargin)
 				p.makeForeignChanges(p.disks[1])
 			},
 			"stopped primary": func() {
@@ -338,7 +348,6 @@ func TestCatchUpFindsForeignChanges(t *testing.T) {
 				p.stopStandby()
 				p.restartPrimary(func() {
 					p.cutPower(p.disks[0], p.stopPrimary)
-					time.Sleep(crashMargin)
 					p.makeForeignChanges(p.disks[0])
 				})
 			},
@@ -359,6 +368,28 @@ func TestCatchUpFindsForeignChanges(t *testing.T) {
 			p.requireCatchUp(true)
 			require.Empty(t, p.verify().Differences, name)
 		}
+	})
+}
+
+// The server's own write hides the other process's ctime, and the crash loses its fanotify event.
+func TestCatchUpFindsAForeignChangeJustBeforeACrash(t *testing.T) {
+	runOnJournaledPairs(t, func(t *testing.T, p *journaledPair) {
+		p.stopStandby()
+		disk := p.disks[0]
+		disk.Options.SyncInterval = time.Hour
+		p.restartPrimary(p.stopPrimary)
+		require.NoError(t, errors.Join(p.volume.GetJournal().Survey(t.Context()), p.volume.GetJournal().Save()))
+		output, err := exec.Command("sh", "-c", `echo foreign | dd of="$0" conv=notrunc,fsync`, disk.GetPath("large")).CombinedOutput()
+		require.NoError(t, err, "%s", output)
+		c := newCaller(t, p.volume, "caller")
+		file, _ := c.create("large")
+		require.Zero(t, c.call(file.NewAppend([]byte("x"))).Errno)
+		require.NoError(t, p.volume.EndSession(c.connection.Session))
+		disk.Options.SyncInterval = p.disks[1].Options.SyncInterval
+		p.restartPrimary(func() { p.cutPower(disk, p.stopPrimary) })
+		p.returnStandby()
+		p.requireCatchUp(true)
+		require.Empty(t, p.verify().Differences)
 	})
 }
 

@@ -37,7 +37,7 @@ var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
 type fileHeader struct {
 	watchedUntil protocol.Timestamp
-	isWatching   bool // there is no gap, so a later ctime before a crash is from a change that the log describes
+	isWatching   bool // the replica is running without a gap, so watchedUntil advances at each Save
 	periodNumber uint64
 	periods      []period // established
 }
@@ -163,8 +163,7 @@ func syncDirectory(path string) error {
 }
 
 // Open reads the file. It precedes every write to the replica's log and tree, and every other use of j.
-// lastWriteTime is when the previous process last wrote its log or marker.
-func (j *Journal) Open(options Options, lastWriteTime time.Time) error {
+func (j *Journal) Open(options Options) error {
 	j.options, j.file = options, journalFile{path: filepath.Join(options.DirectoryPath, backing.ChangeJournalName), mayExist: true}
 	data, err := os.ReadFile(j.file.path)
 	var stored frame
@@ -179,8 +178,5 @@ func (j *Journal) Open(options Options, lastWriteTime time.Time) error {
 	}
 	j.periods, j.periodNumber, j.segments, j.savedCount = slices.Clone(stored.periods), stored.periodNumber, stored.segments, len(stored.segments)
 	j.watchState = watchState{watchedUntil: stored.watchedUntil, generation: options.Watch.GetGeneration(), hasGap: true}
-	if stored.isWatching {
-		j.crashTime = makeTimestamp(lastWriteTime.Add(maxUnloggedTime))
-	}
-	return j.Save() // it clears isWatching, since recovery makes lastWriteTime later
+	return j.Save() // it removes a file that is damaged
 }

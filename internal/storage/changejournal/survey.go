@@ -27,11 +27,6 @@ const (
 	// These limit the surveys between two catch-ups, since a foreign writer would cause one after another.
 	maxSurveyCount    = 4
 	minSurveyInterval = time.Minute
-	// maxUnloggedTime is how long after its last write to the log a server may have changed a file.
-	maxUnloggedTime = 100 * time.Millisecond
-	// minExplainedSize is the size up to which a file or directory is compared whole, even if its ctime precedes the crash.
-	// Only in a larger one can a foreign change at the moment of the crash go unnoticed.
-	minExplainedSize = 64 << 10
 )
 
 // watchState is guarded by Journal.mu.
@@ -42,8 +37,6 @@ type watchState struct {
 	isCopying    bool               // likewise, and only a catch-up starts that survey
 	surveyCount  int
 
-	// crashTime is the latest ctime that the previous process can have caused. It is zero unless that process ended without a gap and without Close.
-	crashTime protocol.Timestamp
 	// explained has the files that the first survey omits.
 	explained map[protocol.FileID]bool
 }
@@ -80,11 +73,11 @@ func (j *Journal) checkWatch() {
 	}
 }
 
-// ExplainCrash takes the files that the log, the marks and the undo records name, before recovery changes them.
-// The first survey omits each one that no other process has changed, so that only its logged ranges or names are compared.
+// ExplainCrash takes the files that the log, the marks and the undo records name, before recovery sets their ctimes.
+// The first survey omits those whose ctime precedes the gap. A later ctime may hide another process's change, whose event the crash has lost.
 func (j *Journal) ExplainCrash(files map[protocol.FileID][]treecopy.Range) {
 	j.mu.Lock()
-	watchedUntil, crashTime := j.watchedUntil, j.crashTime
+	watchedUntil := j.watchedUntil
 	j.mu.Unlock()
 	var mu sync.Mutex
 	var group errgroup.Group
@@ -94,7 +87,7 @@ func (j *Journal) ExplainCrash(files map[protocol.FileID][]treecopy.Range) {
 		group.Go(func() error {
 			attributes, err := j.options.Store.StatIfPresent(id)
 			isWatched := attributes.ChangeTime.Compare(watchedUntil) < 0 && attributes.ChangeTime.Nanoseconds != 0 // or it may lack nanoseconds
-			if err == nil && attributes.Mode != 0 && (isWatched || attributes.Size > minExplainedSize && attributes.ChangeTime.Compare(crashTime) <= 0) {
+			if err == nil && attributes.Mode != 0 && isWatched {
 				mu.Lock()
 				defer mu.Unlock()
 				explained[id] = true

@@ -3,8 +3,6 @@ package volume
 import (
 	"cmp"
 	"context"
-	"os"
-	"path/filepath"
 	"time"
 
 	"nelmark.example/nelfs/internal/storage/changejournal"
@@ -23,19 +21,7 @@ func (v *Volume) openJournal() error {
 	if v.watch == nil {
 		return changejournal.Remove(directoryPath)
 	}
-	var lastWriteTime time.Time
-	if status, err := os.Stat(filepath.Join(directoryPath, wal.LogFileName)); err == nil { // or else recovery fails
-		lastWriteTime = status.ModTime()
-	}
-	if err := v.store.Marker.File.Stat(); err != nil {
-		return err
-	}
-	changeTime := v.store.Marker.File.Attributes.ChangeTime
-	if markerTime := time.Unix(changeTime.Seconds, int64(changeTime.Nanoseconds)); markerTime.After(lastWriteTime) {
-		lastWriteTime = markerTime
-	}
-	options := changejournal.Options{Store: v.store, DirectoryPath: directoryPath, Watch: v.watch, MaxSize: v.options.MaxJournalSize, Logger: v.options.Logger}
-	return v.journal.Open(options, lastWriteTime)
+	return v.journal.Open(changejournal.Options{Store: v.store, DirectoryPath: directoryPath, Watch: v.watch, MaxSize: v.options.MaxJournalSize, Logger: v.options.Logger})
 }
 
 // journalLoggedChanges adds the changes in the log, before recovery applies them.
