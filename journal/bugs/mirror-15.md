@@ -1,6 +1,6 @@
 # mirror-15: on ext4 a catch-up changes the project of a special file
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -14,12 +14,12 @@ The copy of a symlink or a special file gets its directory's project. `volume co
 
 On ext4, no call before Linux 6.17 reads the project of such an inode.
 
+## Fix
+
+The source reads `i_projid` from the inode table on the block device, which it already opens. `volume compare` now checks the project of such a file on both file systems, and a scan creates it again if that differs and it has one name.
+
 ## Test
 
-None yet.
+`TestReadProjectIDOfSpecialFilesOnExt4` in `internal/storage/tree`, and `TestScanRepairsTheProjectsOfSpecialFiles` in `internal/mirror/replica`. Only a kernel with quota formats mounts ext4 with projects for writing, so the whole copy on ext4 is tested by
 
-## Known issue
-
-| Group | Severity | Trigger | Result | To avoid it |
-|---|---|---|---|---|
-| Backups, restores and failover | wrong answer | On ext4, a catch-up copies a symlink or a special file whose project is not its directory's | After a failover, `link` can give `EXDEV` where the earlier primary allowed it | Use XFS for a mirrored volume with projects |
+    SUITES=internal/mirror/replica TEST_FLAGS='-test.run=ProjectsOfSpecialFiles -ext4-projects' scripts/test-kernels 6.1

@@ -18,7 +18,7 @@ A symlink or a special file gets its project only at its creation, and the copy 
 
 The source reads the project with `XFS_IOC_BULKSTAT`, and the copy lends it to the directory for the creation. `file_getattr` and `file_setattr` would be simpler, but need Linux 6.17.
 
-On ext4 nothing older shows that project, so a special file still gets its directory's. `volume compare` does not check it.
+[mirror-15](mirror-15.md) covers ext4.
 
 ## Test
 

@@ -55,11 +55,15 @@ type pair struct {
 
 // newPair applies configure to the options of each disk.
 func newPair(t testing.TB, fileSystem string, configure ...func(*volume.Options)) *pair {
+	return newFormattedPair(t, fileSystem, nil, configure...)
+}
+
+func newFormattedPair(t testing.TB, fileSystem string, mkfsArguments []string, configure ...func(*volume.Options)) *pair {
 	p := &pair{t: t}
 	p.followerOptions = FollowerOptions{Dial: p.dial, Logger: slog.New(slog.DiscardHandler)}
 	p.clock = &faultClock{hasFault: p.hasFault, lastRead: time.Now()}
 	for index := range p.disks {
-		disk := machine.New(t, fileSystem)
+		disk := machine.New(t, fileSystem, mkfsArguments...)
 		disk.Options.KeepsIdleMarks = false
 		disk.Options.FlushDelay, disk.Options.SyncInterval, disk.Options.LogSize = 0, 300*time.Millisecond, 16<<20
 		disk.Options.MaxAliasChanges, disk.Options.PairingMargin, disk.Options.Clock = 32, time.Millisecond, p.clock.read

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"flag"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -18,6 +19,8 @@ import (
 )
 
 // The tests of projects use XFS, since ext4 has project IDs only in a kernel with quota formats.
+
+var usesExt4Projects = flag.Bool("ext4-projects", false, "test the projects of special files on ext4; needs a kernel with CONFIG_QFMT_V2")
 
 func runChattr(t *testing.T, arguments ...string) {
 	output, err := exec.Command("chattr", arguments...).CombinedOutput()
@@ -224,10 +227,18 @@ func (s sourceWithProject) Read(request *treecopy.ReadRequest, content *treecopy
 	return err
 }
 
+// newProjectPair is on XFS, or with -ext4-projects on ext4.
+func newProjectPair(t *testing.T) *pair {
+	if !*usesExt4Projects {
+		return newPair(t, "xfs")
+	}
+	return newFormattedPair(t, "ext4", []string{"-O", "project,quota"})
+}
+
 // XFS lets a special file of project 0 have names in every project's directories.
 func TestCatchUpCopiesTheProjectsOfSpecialFiles(t *testing.T) {
 	t.Parallel()
-	p := newPair(t, "xfs")
+	p := newProjectPair(t)
 	getPath := p.disks[0].GetPath
 	require.NoError(t, errors.Join(os.Mkdir(getPath("a"), 0o700), os.Mkdir(getPath("b"), 0o700)))
 	require.NoError(t, errors.Join(unix.Mkfifo(getPath("a/shared"), 0o600), os.Link(getPath("a/shared"), getPath("b/shared"))))
@@ -253,4 +264,27 @@ func TestCatchUpCopiesTheProjectsOfSpecialFiles(t *testing.T) {
 	require.Contains(t, results[0], unix.EXDEV)
 	require.Equal(t, results[0], results[1])
 	p.requireStandbySettings(t, map[string]string{".": "0", "a": "7 P", "b": "8 P"})
+}
+
+// A copy of 06d6d31 has given the FIFO its directory's project.
+func TestScanRepairsTheProjectsOfSpecialFiles(t *testing.T) {
+	t.Parallel()
+	p := newProjectPair(t)
+	getPath := p.disks[0].GetPath
+	require.NoError(t, os.Mkdir(getPath("show"), 0o700))
+	setProject(t, getPath("show"), "7")
+	require.NoError(t, errors.Join(unix.Mkfifo(getPath("show/fifo"), 0o600), os.Rename(getPath("show/fifo"), getPath("fifo"))))
+	standby, err := volume.OpenStandby(p.disks[1].Options)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, standby.Close()) }()
+	copyAndCompare := func(source treecopy.Source) []string {
+		copier, err := standby.StartCopy(new(p.volume.GetIdentity()), treecopy.Options{Source: source, BytesPerSecond: 1 << 30, Progress: new(treecopy.Progress)})
+		require.NoError(t, err)
+		require.NoError(t, errors.Join(copier.RunLastRound(t.Context(), new(treecopy.Changes)), copier.Finish()))
+		report, err := treecopy.Compare(t.Context(), p.volume.GetTree(), standby.GetTree(), 1<<30, func() error { return nil })
+		require.NoError(t, err)
+		return report.Differences
+	}
+	require.Contains(t, copyAndCompare(sourceWithoutSettings{p.volume.GetTree()}), `"fifo": project 7 with flags "" on the primary and project 0 with flags "" on the standby`)
+	require.Empty(t, copyAndCompare(p.volume.GetTree()))
 }

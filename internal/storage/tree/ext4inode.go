@@ -29,10 +29,11 @@ const (
 	errorCountOffset           = 0x194
 	backupGroupsOffset         = 0x24c
 
-	featureMetaGroups       = 0x10  // incompatible
-	feature64Bit            = 0x80  // incompatible
-	featureXattrInodes      = 0x400 // incompatible
-	featureSparseSuperblock = 0x1   // read-only
+	featureMetaGroups       = 0x10   // incompatible
+	feature64Bit            = 0x80   // incompatible
+	featureXattrInodes      = 0x400  // incompatible
+	featureSparseSuperblock = 0x1    // read-only
+	featureProjects         = 0x2000 // read-only
 
 	shortDescriptorSize   = 32
 	inodeBitmapLowOffset  = 0x4
@@ -42,8 +43,9 @@ const (
 	inodeTableHighOffset  = 0x28
 	flagInodesUnused      = 0x1
 
-	inodeFlagsOffset = 0x20
-	flagXattrInode   = 0x200000
+	inodeFlagsOffset   = 0x20
+	flagXattrInode     = 0x200000
+	inodeProjectOffset = 0x9c
 )
 
 // maxInodeCreationTime is how long an allocated inode may be unopenable before it counts
@@ -140,18 +142,26 @@ func (s *ext4Superblock) findDescriptor(group int64) int64 {
 	return block*blockSize + group%countPerBlock*s.getDescriptorSize()
 }
 
+// readDescriptor returns the descriptor of inode's block group, and inode's index in that group.
+func (s *ext4Superblock) readDescriptor(device *os.File, inode uint32) (descriptor ext4Descriptor, index int64, _ error) {
+	group, index := int64(inode-1)/s.getField(inodesPerGroupOffset), int64(inode-1)%s.getField(inodesPerGroupOffset)
+	_, err := device.ReadAt(descriptor[:min(s.getDescriptorSize(), int64(len(descriptor)))], s.findDescriptor(group))
+	return descriptor, index, err
+}
+
+// findInode returns the offset in the device of the inode at index in a block group.
+func (s *ext4Superblock) findInode(descriptor *ext4Descriptor, index int64) int64 {
+	return descriptor.getBlock(inodeTableLowOffset, inodeTableHighOffset)*s.getBlockSize() + index*s.getInodeSize()
+}
+
 // isFileAllocated is false for an inode that holds an xattr's value, which no handle opens.
 func (s *ext4Superblock) isFileAllocated(device *os.File, inode uint32) (bool, error) {
 	if inodeCount := s.getField(0); inode == 0 || int64(inode) > inodeCount {
 		return false, nil
 	}
-	group, index := int64(inode-1)/s.getField(inodesPerGroupOffset), int64(inode-1)%s.getField(inodesPerGroupOffset)
-	var descriptor ext4Descriptor
-	if _, err := device.ReadAt(descriptor[:min(s.getDescriptorSize(), int64(len(descriptor)))], s.findDescriptor(group)); err != nil {
+	descriptor, index, err := s.readDescriptor(device, inode)
+	if err != nil || descriptor.isUnused() {
 		return false, err
-	}
-	if descriptor.isUnused() {
-		return false, nil
 	}
 	var bits [1]byte
 	if _, err := device.ReadAt(bits[:], descriptor.getBlock(inodeBitmapLowOffset, inodeBitmapHighOffset)*s.getBlockSize()+index/8); err != nil || bits[0]>>(index%8)&1 == 0 {
@@ -161,6 +171,25 @@ func (s *ext4Superblock) isFileAllocated(device *os.File, inode uint32) (bool, e
 		return true, nil
 	}
 	var flags [4]byte
-	_, err := device.ReadAt(flags[:], descriptor.getBlock(inodeTableLowOffset, inodeTableHighOffset)*s.getBlockSize()+index*s.getInodeSize()+inodeFlagsOffset)
+	_, err = device.ReadAt(flags[:], s.findInode(&descriptor, index)+inodeFlagsOffset)
 	return binary.LittleEndian.Uint32(flags[:])&flagXattrInode == 0, err
+}
+
+// readExt4ProjectID reads the inode table. ext4 copies each change of an inode into that buffer before the system call returns.
+func (t *Tree) readExt4ProjectID(file *File) (uint32, error) {
+	var superblock ext4Superblock
+	var raw [inodeProjectOffset + 4]byte
+	if _, err := t.ext4Device.ReadAt(superblock[:], superblockOffset); err != nil {
+		return 0, err
+	} else if superblock.getField(readOnlyFeaturesOffset)&featureProjects == 0 || superblock.getInodeSize() < int64(len(raw)) {
+		return 0, errors.ErrUnsupported
+	}
+	descriptor, index, err := superblock.readDescriptor(t.ext4Device, uint32(file.KernelID.Inode))
+	if err == nil {
+		_, err = t.ext4Device.ReadAt(raw[:], superblock.findInode(&descriptor, index))
+	}
+	if err != nil || inodeExtraSizeOffset+int(binary.LittleEndian.Uint16(raw[inodeExtraSizeOffset:])) < len(raw) { // the inode predates the field
+		return 0, err
+	}
+	return binary.LittleEndian.Uint32(raw[inodeProjectOffset:]), nil
 }

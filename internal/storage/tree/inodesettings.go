@@ -2,6 +2,7 @@ package tree
 
 import (
 	"encoding/binary"
+	"errors"
 	"math"
 	"os"
 	"unsafe"
@@ -49,8 +50,19 @@ func (f *File) ReadSettings() (settings InodeSettings, _ error) {
 	return settings, nil
 }
 
-// ReadProjectID takes a file of any type on XFS. The ioctl of ReadSettings would reach a FIFO or a device, and not its inode.
+// ReadProjectID takes a file of any type. The ioctl of ReadSettings would reach a FIFO or a device, and not its inode.
+// It gives errors.ErrUnsupported on a file system without projects.
 func (t *Tree) ReadProjectID(file *File) (uint32, error) {
+	switch {
+	case t.fileSystemType == unix.XFS_SUPER_MAGIC:
+		return t.readXFSProjectID(file)
+	case t.ext4Device != nil:
+		return t.readExt4ProjectID(file)
+	}
+	return 0, errors.ErrUnsupported
+}
+
+func (t *Tree) readXFSProjectID(file *File) (uint32, error) {
 	const ioctlBulkStat = 0x8040587f // XFS_IOC_BULKSTAT
 	// struct xfs_bulk_ireq, and one struct xfs_bulkstat
 	var request struct {

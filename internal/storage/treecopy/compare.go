@@ -63,10 +63,8 @@ func (t *Tree) summarizeFile(id protocol.FileID) (Summary, error) {
 	if !own.IsDirectory() {
 		s.Attributes.Size, s.Attributes.LinkCount = own.Size, own.LinkCount
 	}
-	if hasSettings(own) {
-		if s.Settings, err = readSettings(file); err != nil {
-			return s, err
-		}
+	if s.Settings, err = t.readAnySettings(file); err != nil {
+		return s, err
 	}
 	_, xattrs, err := t.readXattrs(file)
 	if err != nil {
@@ -175,7 +173,7 @@ func (s *Summary) describeDifference(own *Summary) string {
 	if s.Protection != own.Protection {
 		parts = append(parts, fmt.Sprintf("%v on the primary and %v on the standby", s.Protection, own.Protection))
 	}
-	if s.Settings.differsFrom(own.Settings) {
+	if s.Settings.differsFrom(own.Settings) && (own.Settings.IsKnown || s.Settings.ProjectID != 0) {
 		parts = append(parts, fmt.Sprintf("%v on the primary and %v on the standby", s.Settings, own.Settings))
 	}
 	if s.Xattrs != own.Xattrs {

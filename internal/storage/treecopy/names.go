@@ -86,7 +86,7 @@ func (c *Copier) copyOrPostponeEntry(q *queue, directoryID protocol.FileID, dire
 	if isEqual && entry.ID == (protocol.FileID{}) {
 		return nil
 	}
-	isEqual = isEqual && c.tree.Aliases.IsBound(tree.Alias{ID: entry.ID, KernelID: present.kernelID})
+	isEqual = isEqual && c.tree.Aliases.IsBound(tree.Alias{ID: entry.ID, KernelID: present.kernelID}) && !mustRecreate(&present, entry)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if isEqual {
@@ -125,6 +125,9 @@ func (c *Copier) mayRetry(directory protocol.FileID, entry *Entry) bool {
 // copyEntry makes a name refer to the file that it has in the source. c.mu is held.
 func (c *Copier) copyEntry(q *queue, directoryID protocol.FileID, directory *tree.File, entry *Entry) error {
 	present, err := c.tree.describeEntry(directory, entry.Name)
+	if err == nil && mustRecreate(&present, entry) {
+		present, err = Entry{}, c.removeEntry(directory, entry.Name, false, true, true)
+	}
 	if err != nil {
 		return err
 	}

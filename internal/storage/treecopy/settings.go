@@ -32,7 +32,7 @@ func getCopiedMask() (mask uint32) {
 // Settings are the project ID, the copiedFlags and the size hints of a directory or a regular file. A new
 // file inherits them, so the replicas stay equal once a copy has made their directories equal.
 type Settings struct {
-	IsKnown                    bool // false for other types of file, except an Entry's on XFS, and from a primary of 06d6d31
+	IsKnown                    bool // false from a primary of 06d6d31, and for other types of file in a Content or without projects
 	ProjectID, Flags           uint32
 	ExtentSize, CopyExtentSize uint32
 }
@@ -95,16 +95,27 @@ func reopenAndReadSettings(file *tree.File) (Settings, error) {
 	return readSettings(&opened)
 }
 
-// readSpecialSettings returns the project of a symlink or a special file, which only XFS shows, to a server with CAP_SYS_ADMIN.
+// readSpecialSettings returns the project of a symlink or a special file, which XFS shows only to a server with CAP_SYS_ADMIN.
 func (t *Tree) readSpecialSettings(file *tree.File) (Settings, error) {
-	if t.GetFileSystemType() != unix.XFS_SUPER_MAGIC {
-		return Settings{}, nil
-	}
 	projectID, err := t.ReadProjectID(file)
-	if errors.Is(err, unix.EPERM) {
+	if errors.Is(err, unix.EPERM) || errors.Is(err, errors.ErrUnsupported) {
 		return Settings{}, nil
 	}
 	return Settings{IsKnown: err == nil, ProjectID: projectID}, ignoreGone(err)
+}
+
+// readAnySettings takes a file of any type with attributes.
+func (t *Tree) readAnySettings(file *tree.File) (Settings, error) {
+	if hasSettings(&file.Attributes) {
+		return reopenAndReadSettings(file)
+	}
+	return t.readSpecialSettings(file)
+}
+
+// mustRecreate reports whether own is a symlink or a special file that lacks the project of its source, which only a new inode can get.
+// One with several names stays, and a comparison reports it.
+func mustRecreate(own, source *Entry) bool {
+	return own.ID == source.ID && !hasSettings(&own.Attributes) && own.Attributes.LinkCount == 1 && own.Settings.IsKnown && source.Settings.differsFrom(own.Settings)
 }
 
 func writeSettings(file *tree.File, settings Settings) error {

@@ -242,10 +242,8 @@ func (t *Tree) describeEntry(directory *tree.File, name string) (Entry, error) {
 	if entry.ID, entry.Attributes = file.ID, file.Attributes; err == nil && file.Attributes.GetType() == unix.S_IFLNK {
 		entry.LinkTarget, err = t.Feed.ReadLink(t.Tree, file)
 	}
-	if err == nil && hasSettings(&file.Attributes) {
-		entry.Settings, err = reopenAndReadSettings(file)
-	} else if err == nil {
-		entry.Settings, err = t.readSpecialSettings(file)
+	if err == nil {
+		entry.Settings, err = t.readAnySettings(file)
 	}
 	return entry, err
 }
