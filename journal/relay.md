@@ -21,7 +21,7 @@ Only the last was built.
 |---|---|
 | Race a relayed dial against each slow direct one | A restart makes 4,000 mounts dial four times a second. Each would cost another server a handshake, and wait for its answer |
 | Only after a TCP timeout | Misses a firewall that rejects, and a path that loses only large packets |
-| A search in the background, after 2.5 s of failures | Chosen. It needs a whole handshake with the target, so a paused or overloaded server gets no relay. One that is down for ten minutes costs each mount at most 52 handshakes with others, in a test |
+| A search in the background, after 2.5 s of failures | Chosen. It needs a whole handshake with the target, so a paused or overloaded server gets no relay. A server that was last relayed is searched for each second ([replicas-5](bugs/replicas-5.md)). Any other that is down for ten minutes costs each mount at most 52 handshakes with others, in a test |
 
 ## Result
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# reproduction: bug=replicas-5 set=long expected=ETIMEDOUT
+# reproduction: bug=replicas-5 set=long expected=pass
 """T4: an outage of 20 s must only delay calls, also on a mount that reaches its server through a relay.
 
 The mounts run with a distinct gid, by which nftables tells their sockets from the servers'. Each mount chooses random

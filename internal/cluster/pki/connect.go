@@ -22,6 +22,12 @@ func WithSocket(ctx context.Context, socket net.Conn) context.Context {
 	return context.WithValue(ctx, socketKey{}, socket)
 }
 
+// GetSocket returns the socket of WithSocket, or nil.
+func GetSocket(ctx context.Context) net.Conn {
+	socket, _ := ctx.Value(socketKey{}).(net.Conn)
+	return socket
+}
+
 // ConnectWatched opens a TCP connection, without TLS, that ends soon after its peer's machine does.
 func ConnectWatched(ctx context.Context, address string) (net.Conn, error) {
 	socket, err := connectTCP(ctx, address)
@@ -36,7 +42,7 @@ func ConnectWatched(ctx context.Context, address string) (net.Conn, error) {
 }
 
 func connectTCP(ctx context.Context, address string) (net.Conn, error) {
-	if socket, isGiven := ctx.Value(socketKey{}).(net.Conn); isGiven {
+	if socket := GetSocket(ctx); socket != nil {
 		return socket, nil
 	}
 	dialer := net.Dialer{Control: func(_, _ string, raw syscall.RawConn) error { return setUserTimeout(raw, connectTimeout) }}

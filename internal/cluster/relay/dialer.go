@@ -29,6 +29,7 @@ const (
 	// relayTimeout ends the use of a relay that has failed, in time for a further search within a call's timeout.
 	relayTimeout = 2 * candidateTimeout
 	// The pause between searches doubles while relays find the server down, since each costs them a handshake.
+	// It does not for a server that was last reached through a relay, since only a search can notice its return.
 	minSearchPause, maxSearchPause = time.Second, time.Minute
 	// directProbeInterval separates the attempts to reach a relayed server directly.
 	directProbeInterval = 5 * time.Second
@@ -58,6 +59,7 @@ type path struct {
 	found  chan struct{} // closed when detour is set
 
 	failingSince time.Time // zero if the latest direct dial has succeeded
+	wasRelayed   bool      // no direct dial has succeeded since the latest detour began
 	isSearching  bool
 	searchPause  time.Duration
 	nextSearch   time.Time
@@ -121,7 +123,7 @@ func (d *Dialer) dialDirectly(ctx context.Context, dial pki.DialFunc, server con
 		})
 	}
 	go func() {
-		for delay := searchDelay; ; delay = minSearchPause {
+		for delay := d.getFirstFailureDelay(server); ; delay = minSearchPause {
 			select {
 			case <-ctx.Done():
 				return
@@ -141,6 +143,16 @@ func (d *Dialer) dialDirectly(ctx context.Context, dial pki.DialFunc, server con
 		d.noteFailure(server, start)
 	}
 	return socket, err
+}
+
+// getFirstFailureDelay returns the time after which a running direct dial counts as failing.
+func (d *Dialer) getFirstFailureDelay(server config.Endpoint) time.Duration {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.paths[server].wasRelayed {
+		return 0
+	}
+	return searchDelay
 }
 
 func (d *Dialer) dialThrough(ctx context.Context, dial pki.DialFunc, server, relay config.Endpoint) (net.Conn, error) {
@@ -163,7 +175,7 @@ func (d *Dialer) noteSuccess(server config.Endpoint) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	p := d.paths[server]
-	p.failingSince, p.searchPause, p.nextSearch = time.Time{}, 0, time.Time{}
+	p.failingSince, p.wasRelayed, p.searchPause, p.nextSearch = time.Time{}, false, 0, time.Time{}
 }
 
 // noteFailure takes a direct dial that began at start, and has failed or is slow.
@@ -203,14 +215,14 @@ func (d *Dialer) searchRelay(server config.Endpoint) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	p := d.paths[server]
-	if p.isSearching = false; downCount > 0 && found == nil {
+	if p.isSearching = false; downCount > 0 && found == nil && !p.wasRelayed {
 		p.searchPause = min(2*max(p.searchPause, minSearchPause), maxSearchPause)
 	} else {
 		p.searchPause = minSearchPause
 	}
 	p.nextSearch = time.Now().Add(p.searchPause/2 + rand.N(p.searchPause/2))
 	if found != nil && !p.failingSince.IsZero() {
-		p.detour = found
+		p.detour, p.wasRelayed = found, true
 		close(p.found)
 		d.options.Logger.Warn("a server is unreachable from this host; another relays its connections", "server", server.Name, "relay", found.relay.Name,
 			"remedy", "repair the network to "+server.Address+"; the mount returns to it by itself")

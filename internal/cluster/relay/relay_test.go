@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/cluster/config"
+	"nelmark.example/nelfs/internal/cluster/pki"
 	"nelmark.example/nelfs/internal/wire/rpc"
 )
 
@@ -103,4 +104,51 @@ func TestQueuedHandshakeStartsNoSearch(t *testing.T) {
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}))
+}
+
+// Direct dials are refused, or time out, throughout.
+func TestRelayedServerIsReachedSoonAfterAnOutage(t *testing.T) {
+	const outageDuration, maxDelay, dialTimeout = 10 * time.Minute, 3 * time.Second, 5 * time.Second
+	for _, isRefused := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			var isDown atomic.Bool
+			dial := func(ctx context.Context, _ config.Endpoint) (net.Conn, error) {
+				if socket := pki.GetSocket(ctx); socket != nil {
+					return socket, nil
+				} else if !isRefused {
+					<-ctx.Done()
+				}
+				return nil, unix.ECONNREFUSED
+			}
+			d := NewDialer(t.Context(), Options{
+				Logger: slog.New(slog.DiscardHandler), Probe: dial,
+				ListServers: func() []config.Endpoint { return []config.Endpoint{{Name: "target"}, {Name: "a"}, {Name: "b"}} },
+				DialRelay: func(context.Context, config.Endpoint) (net.Conn, error) {
+					near, far := net.Pipe()
+					go func() {
+						_, _ = readRequest(far)
+						_, _ = far.Write([]byte{map[bool]byte{true: statusUnreachable, false: statusConnected}[isDown.Load()]})
+					}()
+					return near, nil
+				},
+			})
+			connect := func() {
+				for ; ; time.Sleep(250 * time.Millisecond) {
+					ctx, cancel := context.WithTimeout(t.Context(), dialTimeout)
+					_, err := d.Wrap(dial)(ctx, config.Endpoint{Name: "target"})
+					if cancel(); err == nil {
+						return
+					}
+				}
+			}
+			connect()
+			for range 20 {
+				start := time.Now()
+				isDown.Store(true)
+				time.AfterFunc(outageDuration, func() { isDown.Store(false) })
+				connect()
+				require.Less(t, time.Since(start)-outageDuration, maxDelay, "isRefused=%v", isRefused)
+			}
+		})
+	}
 }
