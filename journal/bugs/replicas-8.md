@@ -1,6 +1,6 @@
 # replicas-8: short stalls hide a slow CPU
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -14,12 +14,10 @@ A standby that was stopped for 70 of each 80 ms stayed in sync, and `nelfs statu
 
 `stallMeter` counts only how late its timer of 50 ms is, and only from 40 ms on. A stall of under 90 ms that begins just after a tick counts as none.
 
+## Fix
+
+The timer has an interval of 10 ms, so a stall counts from 50 ms on, and nearly whole. Shorter ones cannot be told from a busy machine's scheduling.
+
 ## Test
 
 `throttled_standby_is_not_left_out.py`.
-
-## Known issue
-
-| Group | Severity | Trigger | Result | To avoid it |
-|---|---|---|---|---|
-| Backups, restores and failover | error or delay | A replica's server is throttled in stalls of under 90 ms, as by a CPU quota with a short period | It is not left out, so each change waits for it, and `nelfs status` says `ok` | Stop that server |

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# reproduction: bug=replicas-8 set=long expected=state=ok
+# reproduction: bug=replicas-8 set=long expected=pass
 """A standby that is kept from running for 40% of the time must be left out within 30 s, however short each stall is.
 
 The script stops the standby's server for 70 of each 80 ms, as a CPU quota with a short period does.

@@ -8,7 +8,8 @@ import (
 )
 
 const (
-	stallTickInterval = 50 * time.Millisecond
+	// The part of a stall before the next tick is due does not count, so the interval is much shorter than a CPU quota's period.
+	stallTickInterval = 10 * time.Millisecond
 	minStallTime      = 40 * time.Millisecond
 	// A late tick is a stall only if the process has had under 1/maxCPUShareDivisor of one CPU meanwhile.
 	// A process that is late because of its own load has had more, and that load would follow the role.
