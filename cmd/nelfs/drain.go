@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -83,6 +84,9 @@ func (a administrator) drainVolume(placer *repair.Placer, volume, server string)
 	} else if outgoing != "" {
 		return fmt.Errorf("%s is replacing %s; complete that, or cancel it with `nelfs volume remove-replica %s %s`", successor, outgoing, volume, successor)
 	}
+	if target := route.MoveTarget; target != "" && target != server {
+		return a.moveVolume(template, volume, target+":"+clusterMap.Servers[target].Volumes[volume].ExportDirectory)
+	}
 	candidates := slices.DeleteFunc(slices.Sorted(maps.Keys(clusterMap.Servers)), func(candidate string) bool {
 		return clusterMap.Servers[candidate].IsRevoked || slices.Contains(route.Servers, candidate)
 	})
@@ -95,7 +99,7 @@ func (a administrator) drainVolume(placer *repair.Placer, volume, server string)
 		return fmt.Errorf("%w; offer a disk with `nelfs disk add`", err)
 	}
 	location := disks[0].Server + ":" + disks[0].NewDirectory
-	if len(route.Servers) == 1 {
+	if template.IsMoveTarget = len(route.Servers) == 1; template.IsMoveTarget {
 		return a.moveVolume(template, volume, location)
 	}
 	return a.replaceReplica(template, volume, server, location)
@@ -145,6 +149,9 @@ func (a administrator) startReplacement(successor provision.Replica, kept string
 			return fmt.Errorf("%s runs a release that cannot replace a replica; upgrade and restart it", server)
 		}
 	}
+	if err := failover.TakeSurvey(a.ctx, a.NewClient(), []string{kept, successor.Replaces}).CheckSwitch(successor.Volume, kept); err != nil {
+		return err
+	}
 	if err := a.switchPrimary(successor.Volume, kept); err != nil {
 		return err
 	}
@@ -158,7 +165,7 @@ func (a administrator) waitForSwap(volume, kept, outgoing, successor string) err
 		survey := failover.TakeSurvey(a.ctx, a.NewClient(), []string{kept, outgoing, successor})
 		primary, _, err := survey.FindPrimary(volume)
 		if primary == outgoing {
-			if err = survey.CheckSync(volume); err == nil {
+			if err = cmp.Or(survey.CheckSync(volume), survey.CheckSwitch(volume, kept)); err == nil {
 				err = a.switchPrimary(volume, kept)
 			}
 		} else if err == nil {

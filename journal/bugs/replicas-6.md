@@ -1,6 +1,6 @@
 # replicas-6: the drain of a primary of 06d6d31 leaves one copy
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -14,12 +14,10 @@ The volume is `degraded` from the start of the drain to its end. When the replic
 
 `startReplacement` makes the replica that stays the primary without `Survey.CheckSwitch`, which `volume switch` calls. A server of 06d6d31 cannot be the standby of format version 5.
 
+## Fix
+
+Both switches of a replacement call `CheckSwitch`, so the command refuses, and says to upgrade that server.
+
 ## Test
 
 `drain_of_release_server_leaves_one_copy.py`.
-
-## Known issue
-
-| Group | Severity | Trigger | Result | To avoid it |
-|---|---|---|---|---|
-| Backups, restores and failover | error or delay | `server drain` or `volume replace-replica` moves a primary that still runs 06d6d31 | There is one copy, and no failover, until the command ends | Upgrade that server first |

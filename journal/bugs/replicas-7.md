@@ -1,6 +1,6 @@
 # replicas-7: a repeated drain takes an unfinished move for a mirrored volume
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -14,12 +14,10 @@ After an interruption, `server drain` exits with "no other server offers a disk"
 
 `drainVolume` chooses between a move and a replacement by the number of servers in the map, which is two during a move.
 
+## Fix
+
+The map records the target of a drain's move in `move_target`.
+
 ## Test
 
 `repeated_drain_mirrors_unmirrored_volume.py`.
-
-## Known issue
-
-| Group | Severity | Trigger | Result | To avoid it |
-|---|---|---|---|---|
-| Backups, restores and failover | error or delay | `server drain` is interrupted while it moves an unmirrored volume, and is repeated | It fails, or leaves that volume mirrored on two other servers | Complete the move with `volume move` first |

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# reproduction: bug=replicas-6 set=release expected=state=degraded.*ETIMEDOUT
+# reproduction: bug=replicas-6 set=release expected=pass
 """`server drain` promises two copies throughout, and leaves one if the drained server is the primary and still runs 06d6d31.
 
 The authority, the replica that stays and the new server run NELFS_BINARY, as the manual asks. The new server copies slowly, and

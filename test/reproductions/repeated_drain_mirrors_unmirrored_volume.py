@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# reproduction: bug=replicas-7 set=long expected=exited with 1|replicas=\['store3', 'store4'\]
+# reproduction: bug=replicas-7 set=long expected=pass
 """`server drain` is to be repeated after an interruption. For an unmirrored volume the repetition must complete the move.
 
 With SPARE_COUNT=2 a second server offers a disk. CONTROL=1 makes no interruption.

@@ -8,6 +8,7 @@
 package authority
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -114,6 +115,9 @@ func (s *Service) changeMap(request *http.Request, clusterMap config.ClusterMap)
 		route.VolumeOptions = route.ApplyTo(current.Volumes[name].VolumeOptions)
 		if route.Replacement == nil {
 			route.Replacement = current.Volumes[name].Replacement
+		}
+		if route.MoveTarget = cmp.Or(route.MoveTarget, current.Volumes[name].MoveTarget); slices.Index(route.Servers, route.MoveTarget) != 1 {
+			route.MoveTarget = ""
 		}
 		clusterMap.Volumes[name] = route
 	}

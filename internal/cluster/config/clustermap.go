@@ -68,6 +68,8 @@ type Route struct {
 	// Replacement is empty, or has one of Servers and the server that is catching up to take its position.
 	// In a request to the authority nil keeps it, since an older command omits it.
 	Replacement []string `toml:"replacement,omitempty"`
+	// MoveTarget is empty, or the second of Servers while a drain moves an unmirrored volume to it. The authority keeps it for that long.
+	MoveTarget string `toml:"move_target,omitempty" json:",omitempty"`
 	VolumeOptions
 
 	// ParseClusterMap derives these from the route's key and from Servers.

@@ -88,8 +88,8 @@ func (o VolumeOptions) validate(source Source, key string) error {
 // So a signed map has each newer key after "#+ ", which is a comment to them. The signature covers it like any other line.
 // Release 06d6d31 wrote revoked_users and deleted_tokens in that way.
 var (
-	newKeyPattern       = regexp.MustCompile(`(?m)^(lease|caches|repair_after|replacement|disks|export|host_groups) = `)
-	commentedKeyPattern = regexp.MustCompile(`(?m)^#\+ ((lease|caches|repair_after|replacement|disks|export|host_groups|revoked_users|deleted_tokens) = )`)
+	newKeyPattern       = regexp.MustCompile(`(?m)^(lease|caches|repair_after|replacement|move_target|disks|export|host_groups) = `)
+	commentedKeyPattern = regexp.MustCompile(`(?m)^#\+ ((lease|caches|repair_after|replacement|move_target|disks|export|host_groups|revoked_users|deleted_tokens) = )`)
 )
 
 // CommentNewKeys converts an encoded cluster map to the form that every release reads.

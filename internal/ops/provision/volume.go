@@ -35,7 +35,9 @@ const stateSuffix = ".nelfs"
 // Replica is one server's copy of a volume.
 type Replica struct {
 	// Replaces, unless it is empty, is the server whose replica this standby is to replace.
-	Replaces       string `json:"-"`
+	Replaces string `json:"-"`
+	// IsMoveTarget sets config.Route.MoveTarget.
+	IsMoveTarget   bool `json:"-"`
 	Server, Volume string
 	// An empty StateDirectory stands for ExportDirectory with stateSuffix appended.
 	config.ServerVolume
@@ -248,6 +250,9 @@ func addReplica(clusterMap *config.ClusterMap, replica Replica) error {
 		route.Replacement = []string{replica.Replaces, replica.Server}
 	} else {
 		route.Servers = append(route.Servers, replica.Server)
+	}
+	if replica.IsMoveTarget {
+		route.MoveTarget = replica.Server
 	}
 	clusterMap.Volumes[replica.Volume] = route
 	if len(route.Servers) > 1 && len(clusterMap.Coordinators)+len(clusterMap.EtcdEndpoints) == 0 {
