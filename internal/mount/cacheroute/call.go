@@ -17,6 +17,8 @@ const (
 	// A call is hedged after the link's usual round trip, or minHedgeDelay. A link that is slower than
 	// maxHedgeDelay is overloaded, and so are probably the others.
 	minHedgeDelay, maxHedgeDelay = 2 * time.Millisecond, minTimeout
+	// maxSleepTime bounds how late a caller notices a reply from another server than its first.
+	maxSleepTime = minTimeout
 	// hedgeCost calls earn one hedge, and at most maxHedgeBurst are saved.
 	hedgeCost, maxHedgeBurst = 20, 10
 )
@@ -29,6 +31,7 @@ type Call struct {
 	// These are constant, and for Await.
 	firstLink *link
 	isInline  bool
+	checkAt   time.Time // when firstLink must check the call
 
 	hedgeAt      time.Time   // zero if the call is not to be hedged
 	attempts     []*exchange // those that are unanswered and not canceled
@@ -54,24 +57,33 @@ func (r *Router) Start(request *protocol.Request) *Call {
 	// A read is never hedged: it would double the bytes, and make a second cache fetch its chunk.
 	if delay := max(minHedgeDelay, l.roundTrip.getUpperBound()); request.Op != protocol.OpRead && delay <= maxHedgeDelay && r.hedgeCredit >= hedgeCost {
 		call.hedgeAt = now.Add(delay)
-		l.scheduleCheckLocked(delay, now)
+	}
+	if call.checkAt = now.Add(l.getHeartbeatDelayLocked()); !call.hedgeAt.IsZero() && call.hedgeAt.Before(call.checkAt) {
+		call.checkAt = call.hedgeAt
 	}
 	return call
 }
 
-// Await sends the request, and polls for its reply until done is closed, for up to pollTime.
+// Await sends the request, and waits for its reply on the calling thread: it polls for up to pollTime, and sleeps for up to
+// maxSleepTime. Only a call that is unanswered then sets the link's timer, each expiry of which wakes several threads.
 func (c *Call) Await(pollTime time.Duration, done <-chan struct{}) {
-	if c.firstLink.stream.FlushRequests(c.isInline); pollTime == 0 {
-		return
-	}
-	c.firstLink.receiver.PollUntil(pollTime, func() bool {
+	isAnswered := func() bool {
 		select {
 		case <-done:
 			return true
 		default:
 			return false
 		}
-	})
+	}
+	c.firstLink.stream.FlushRequests(c.isInline)
+	if c.firstLink.receiver.WaitUntil(pollTime, min(time.Until(c.checkAt), maxSleepTime), isAnswered); isAnswered() {
+		return
+	}
+	c.router.pool.mu.Lock()
+	defer c.router.pool.mu.Unlock()
+	if now := time.Now(); !c.firstLink.isClosed {
+		c.firstLink.scheduleCheckLocked(c.checkAt.Sub(now), now)
+	}
 }
 
 // hedgeLocked hedges the call if that is due. Otherwise it returns the time until then, or idleTimeout.
@@ -123,7 +135,9 @@ func (c *Call) addAttemptLocked(now time.Time) *link {
 	c.attempts = append(c.attempts, e)
 	c.attemptCount++
 	a.link.attemptCount++
-	a.link.noteCallLocked(now)
+	if a.link.monitor.lastCallAt = now; c.attemptCount > 1 { // Await does this for the first
+		a.link.scheduleCheckLocked(a.link.getHeartbeatDelayLocked(), now)
+	}
 	return a.link
 }
 

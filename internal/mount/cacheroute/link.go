@@ -68,7 +68,9 @@ func (l *link) run() {
 	ctx, cancel := context.WithTimeout(l.pool.ctx, dialTimeout)
 	socket, err := l.pool.options.Dial(ctx, l.server)
 	if cancel(); err == nil {
-		l.start(rpc.NewConn(socket))
+		err = l.start(rpc.NewConn(socket))
+	}
+	if err == nil {
 		err = l.receiver.Run()
 	}
 	l.pool.mu.Lock()
@@ -76,9 +78,9 @@ func (l *link) run() {
 	l.closeLocked(err)
 }
 
-func (l *link) start(stream *rpc.Conn) {
+func (l *link) start(stream *rpc.Conn) error {
 	reply := new(protocol.Reply)
-	receiver := rpc.NewReceiver(stream, func() error {
+	receiver, err := rpc.NewDirectReceiver(stream, func() error {
 		err := stream.Read(reply)
 		if err == nil {
 			l.acceptFrame(reply)
@@ -86,17 +88,22 @@ func (l *link) start(stream *rpc.Conn) {
 		}
 		return err
 	})
+	if err != nil {
+		stream.Close()
+		return err
+	}
 	l.pool.mu.Lock()
 	defer l.pool.mu.Unlock()
 	if l.stream, l.receiver = stream, receiver; l.isClosed {
 		stream.Close()
-		return
+		return nil
 	}
 	now := time.Now()
 	l.startMonitorLocked(now)
 	for _, a := range l.attachments {
 		a.sendAttachLocked(now)
 	}
+	return nil
 }
 
 // enqueueLocked gives request its tag and attachment, and encodes it. a may be nil.

@@ -84,11 +84,6 @@ func (l *link) scheduleCheckLocked(delay time.Duration, now time.Time) {
 	}
 }
 
-func (l *link) noteCallLocked(now time.Time) {
-	l.monitor.lastCallAt = now
-	l.scheduleCheckLocked(l.getHeartbeatDelayLocked(), now)
-}
-
 func (l *link) noteFrameLocked(now time.Time) {
 	l.monitor.lastHeard, l.monitor.isSilent = now, false
 }

@@ -127,8 +127,8 @@ func (c *Client) transmitCall(pending *call, start callStart) (*protocol.Reply, 
 			c.exchangeDirectly(connection, direct, pending, pollTime)
 		case route != nil:
 			route.Await(pollTime, pending.done)
-		case pollTime > 0:
-			connection.receiver.PollUntil(pollTime, isDone)
+		default:
+			connection.receiver.WaitUntil(pollTime, directWaitTime, isDone)
 		}
 		defer func() { recordLatency(slowCount, time.Since(start)) }()
 	}

@@ -103,7 +103,11 @@ func (c *connection) stampLocked(pending *call) {
 // serveConnection delivers replies until the connection fails.
 func (c *Client) serveConnection(connection, renewed *connection) error {
 	defer context.AfterFunc(c.ctx, connection.stream.Close)()
-	connection.receiver = c.newReceiver(connection)
+	var err error
+	if connection.receiver, err = c.newReceiver(connection); err != nil {
+		connection.stream.Close()
+		return err
+	}
 	pending, holds := c.attachConnection(connection, renewed)
 	defer c.detachConnection(connection)
 	go c.monitorConnection(connection)
@@ -114,9 +118,9 @@ func (c *Client) serveConnection(connection, renewed *connection) error {
 	return fmt.Errorf("connection lost: %w", connection.receiver.Run())
 }
 
-func (c *Client) newReceiver(connection *connection) *rpc.Receiver {
+func (c *Client) newReceiver(connection *connection) (*rpc.Receiver, error) {
 	reply := new(protocol.Reply)
-	return rpc.NewReceiver(connection.stream, func() error {
+	return rpc.NewDirectReceiver(connection.stream, func() error {
 		err := connection.stream.Read(reply)
 		if err == nil {
 			c.acceptMainFrame(connection, reply)

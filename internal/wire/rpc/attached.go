@@ -48,7 +48,7 @@ func (c *Conn) Attach(addSocket func(descriptor int, owner any) (*eventloop.Sock
 	return attached, nil
 }
 
-// movableRawConn follows a socket through Attach. Package pki forgets a connection
+// movableRawConn follows a socket through Attach and MakeDirect. Package pki forgets a connection
 // whose Control fails, and would then not close it when its peer is revoked.
 type movableRawConn struct {
 	syscall.RawConn
@@ -59,6 +59,10 @@ func (m movableRawConn) Control(use func(descriptor uintptr)) error {
 	err := m.RawConn.Control(use)
 	if attached := m.socket.attached.Load(); err != nil && attached != nil {
 		return attached.Control(use)
+	}
+	if file := m.socket.directFile.Load(); err != nil && file != nil {
+		raw, _ := file.SyscallConn() // fails only for a nil file
+		return raw.Control(use)
 	}
 	return err
 }

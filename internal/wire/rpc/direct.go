@@ -111,28 +111,34 @@ func (d directRawConn) waitUntil(events int16, isDone func(uintptr) bool) error 
 // After timeout it returns os.ErrDeadlineExceeded, and the next call must have the same message.
 func (c *Conn) ReadWithin(message codec.Message, pollTime, timeout time.Duration) (err error) {
 	s, start := c.socket, time.Now()
-	hasTried := false
 	tryRead := func() bool {
-		if hasTried && !s.isReadable() { // the first attempt has emptied the buffers
-			return false
-		}
-		hasTried, s.isDrained = true, false
 		err = c.Read(message)
 		return !errors.Is(err, errWouldBlock)
 	}
-	for isDone := pollTime > 0 && spin.Until(pollTime, tryRead); !isDone && !tryRead(); {
+	readIfReadable := func() bool {
+		s.isDrained = !s.isReadable()
+		return !s.isDrained && tryRead()
+	}
+	s.isDrained = true // the first attempt empties only the buffers, since the request has just been sent
+	for isDone := tryRead() || pollTime > 0 && spin.Until(pollTime, readIfReadable); !isDone; isDone = tryRead() {
 		remaining := timeout - time.Since(start)
-		if remaining <= 0 {
+		if remaining <= 0 && !s.isReadable() {
 			return os.ErrDeadlineExceeded
 		}
-		_ = s.raw.Control(func(descriptor uintptr) { // the next read reports any error
-			blocking.Poll(unix.PollFd{Fd: int32(descriptor), Events: unix.POLLIN}, remaining)
-		})
+		s.waitForInput(max(remaining, 0))
 	}
 	if s.simulatedDelay > 0 {
 		waitPrecisely(s.simulatedDelay)
 	}
 	return err
+}
+
+// waitForInput sleeps on the calling thread until a direct socket is readable, for at most timeout.
+func (s *socket) waitForInput(timeout time.Duration) {
+	s.isDrained = false
+	_ = s.raw.Control(func(descriptor uintptr) { // the next read reports any error
+		blocking.Poll(unix.PollFd{Fd: int32(descriptor), Events: unix.POLLIN}, timeout)
+	})
 }
 
 // isReadable is cheaper to poll than a read through TLS, which allocates memory, and takes

@@ -59,7 +59,7 @@ func (r *Receiver) RunUntil(isDone func() bool) (err error) {
 	}
 	if s == nil {
 		isOver()
-	} else if waitErr := s.raw.Read(func(uintptr) bool { return isOver() }); waitErr != nil { // again whenever data arrives
+	} else if waitErr := s.getInputWaiter().Read(func(uintptr) bool { return isOver() }); waitErr != nil { // again whenever data arrives
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		r.err = cmp.Or(r.err, waitErr)
@@ -87,6 +87,27 @@ func (r *Receiver) PollUntil(timeout time.Duration, isDone func() bool) {
 	}
 }
 
+// WaitUntil is PollUntil for pollTime. A direct Receiver's caller then sleeps on the socket itself, until
+// it has received one message or sleepTime has passed since the call, unless another goroutine is receiving.
+func (r *Receiver) WaitUntil(pollTime, sleepTime time.Duration, isDone func() bool) {
+	start := time.Now()
+	if pollTime > 0 {
+		r.PollUntil(pollTime, isDone)
+	}
+	s := r.conn.socket
+	if s == nil || s.notifier.Load() == nil || isDone() || !r.mu.TryLock() {
+		return
+	}
+	r.changeUsers(func() { r.pollerCount++ })
+	defer r.changeUsers(func() { r.pollerCount-- })
+	defer r.mu.Unlock()
+	for remaining := sleepTime - time.Since(start); remaining > 0 && r.err == nil && !isDone(); remaining = sleepTime - time.Since(start) {
+		if s.waitForInput(remaining); r.receiveArrivedLocked() {
+			return
+		}
+	}
+}
+
 // poll receives all that has arrived, since Run would not learn of what is left in a buffer.
 func (r *Receiver) poll() {
 	if !r.conn.socket.lock.IsInUse() && r.mu.TryLock() {
@@ -98,15 +119,15 @@ func (r *Receiver) poll() {
 }
 
 // receiveArrivedLocked waits for one message if the stream cannot be polled.
-func (r *Receiver) receiveArrivedLocked() {
+func (r *Receiver) receiveArrivedLocked() (hasReceived bool) {
 	if r.conn.socket == nil {
-		r.receiveLocked()
-		return
+		return r.receiveLocked()
 	}
 	r.conn.socket.isDrained = false
-	for hasReceived := true; hasReceived; {
-		hasReceived = r.receiveLocked()
+	for r.receiveLocked() {
+		hasReceived = true
 	}
+	return hasReceived
 }
 
 // changeUsers suppresses wake-ups from the first poll until RunUntil needs them.

@@ -47,9 +47,16 @@ func connectTLS(t *testing.T) (near, far *Conn) {
 // TestReceiverDeliversWhatPollersLeave stops polling before, during and after
 // the arrival of frames of every size. Nothing else follows to wake Run.
 func TestReceiverDeliversWhatPollersLeave(t *testing.T) {
+	t.Run("polled by Go", func(t *testing.T) {
+		checkDelivery(t, func(conn *Conn, receive func() error) (*Receiver, error) { return NewReceiver(conn, receive), nil })
+	})
+	t.Run("direct", func(t *testing.T) { checkDelivery(t, NewDirectReceiver) })
+}
+
+func checkDelivery(t *testing.T, newReceiver func(*Conn, func() error) (*Receiver, error)) {
 	near, far := connectTLS(t)
 	received, reply := make(chan *protocol.Reply, 1), new(protocol.Reply)
-	receiver := NewReceiver(near, func() error {
+	receiver, err := newReceiver(near, func() error {
 		err := near.Read(reply)
 		if err == nil {
 			received <- reply
@@ -57,6 +64,7 @@ func TestReceiverDeliversWhatPollersLeave(t *testing.T) {
 		}
 		return err
 	})
+	require.NoError(t, err)
 	ended := make(chan error, 1)
 	go func() { ended <- receiver.Run() }()
 
@@ -68,6 +76,7 @@ func TestReceiverDeliversWhatPollersLeave(t *testing.T) {
 		for range rand.N(4) {
 			receiver.poll()
 			time.Sleep(rand.N(100 * time.Microsecond))
+			receiver.WaitUntil(0, rand.N(100*time.Microsecond), func() bool { return false })
 		}
 		receiver.changeUsers(func() { receiver.pollerCount-- })
 		select {
@@ -98,4 +107,30 @@ func TestReceiverSeesEndBehindFrame(t *testing.T) {
 		return err
 	}).Run(), io.EOF)
 	require.Equal(t, 1, frameCount)
+}
+
+// No goroutine runs the Receiver, so only the waiting one can receive.
+func TestWaitingCallerReceivesItsReply(t *testing.T) {
+	near, far := connectTLS(t)
+	var reply protocol.Reply
+	receiver, err := NewDirectReceiver(near, func() error { return near.Read(&reply) })
+	require.NoError(t, err)
+	go far.Send(&protocol.Reply{Tag: 7, Data: make([]byte, protocol.MaxDataSize)})
+	receiver.WaitUntil(0, time.Minute, func() bool { return false })
+	require.EqualValues(t, 7, reply.Tag)
+}
+
+func TestCloseEndsDirectReceiver(t *testing.T) {
+	near, _ := connectTLS(t)
+	receiver, err := NewDirectReceiver(near, func() error { return near.Read(new(protocol.Reply)) })
+	require.NoError(t, err)
+	// Package pki closes the connection of a revoked peer only while this succeeds.
+	raw, err := near.socket.SyscallConn()
+	require.NoError(t, errors.Join(err, raw.Control(func(uintptr) {})))
+
+	ended := make(chan error)
+	go func() { ended <- receiver.Run() }()
+	go near.Close()
+	receiver.WaitUntil(0, time.Hour, func() bool { return false })
+	require.Error(t, <-ended)
 }

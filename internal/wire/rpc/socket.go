@@ -38,6 +38,7 @@ type socket struct {
 	// MakeDirect sets these, replaces raw, and closes Conn.
 	directFile     atomic.Pointer[os.File]
 	simulatedDelay time.Duration
+	notifier       atomic.Pointer[notifier] // NewDirectReceiver sets it
 
 	attached  atomic.Pointer[eventloop.Socket] // Attach sets it, and closes Conn
 	hasUnsent atomic.Bool                      // only if it is attached; written under writeMu
@@ -106,6 +107,9 @@ func (s *socket) isDirect() bool { return s.directFile.Load() != nil }
 func (s *socket) Close() error {
 	err := s.Conn.Close()
 	if file := s.directFile.Load(); file != nil {
+		if n := s.notifier.Load(); n != nil {
+			n.close()
+		}
 		return closeDirectFile(file)
 	}
 	if attached := s.attached.Load(); attached != nil {
@@ -215,6 +219,9 @@ func (s *socket) writeOrWait(data []byte) (size int, err error) {
 // suppressWakeUps keeps small messages from waking a thread that waits for the
 // socket. When that ends, the kernel wakes it if there is data; see tcp_set_rcvlowat.
 func (s *socket) suppressWakeUps(isSuppressed bool) {
+	if n := s.notifier.Load(); n != nil {
+		n.setEnabled(s, !isSuppressed)
+	}
 	if s.isDirect() {
 		return
 	}

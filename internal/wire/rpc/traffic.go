@@ -46,9 +46,6 @@ func (c *Conn) controlSocket(use func(descriptor int)) {
 		return
 	}
 	raw, _ := s.SyscallConn() // fails only for a nil connection
-	if file := s.directFile.Load(); file != nil {
-		raw, _ = file.SyscallConn()
-	}
 	_ = raw.Control(func(descriptor uintptr) { use(int(descriptor)) }) // fails only after Close
 }
 

@@ -1,0 +1,77 @@
+package rpc
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// notifier is an epoll instance with one direct socket. Go's poller watches it in place of that socket, so
+// that it can be disabled while a caller waits for the socket on its own thread. A reply through Go's poller
+// wakes about five threads; see journal/sparse-calls.md.
+type notifier struct {
+	file *os.File
+	raw  syscall.RawConn // of file
+}
+
+// NewDirectReceiver is NewReceiver for a client whose callers use WaitUntil. It makes conn direct, unless that
+// cannot be polled. Nothing else may use conn during the call. After an error the caller must close conn.
+func NewDirectReceiver(conn *Conn, receive func() error) (*Receiver, error) {
+	if s := conn.socket; s != nil {
+		if err := conn.MakeDirect(); err != nil {
+			return nil, fmt.Errorf("take the socket out of Go's poller: %w", err)
+		}
+		if err := s.addNotifier(); err != nil {
+			return nil, fmt.Errorf("create an epoll instance for the socket: %w", err)
+		}
+	}
+	return NewReceiver(conn, receive), nil
+}
+
+func (s *socket) addNotifier() error {
+	descriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return err
+	}
+	err = unix.SetNonblock(descriptor, true) // so that os.NewFile gives it to Go's poller
+	n := &notifier{file: os.NewFile(uintptr(descriptor), "epoll")}
+	n.raw, _ = n.file.SyscallConn() // fails only for a nil file
+	s.notifier.Store(n)             // first, so that a concurrent Close either sees it or fails the next step
+	if err = errors.Join(err, n.control(s, unix.EPOLL_CTL_ADD, unix.EPOLLIN)); err != nil {
+		n.close()
+	}
+	return err
+}
+
+func (n *notifier) control(s *socket, operation int, events uint32) error {
+	var socketErr, controlErr error
+	err := n.raw.Control(func(instance uintptr) {
+		socketErr = s.raw.Control(func(descriptor uintptr) {
+			controlErr = unix.EpollCtl(int(instance), operation, int(descriptor), &unix.EpollEvent{Events: events})
+		})
+	})
+	return errors.Join(err, socketErr, controlErr)
+}
+
+// setEnabled selects whether input wakes Receiver.RunUntil. Enabling wakes it if the socket has any.
+func (n *notifier) setEnabled(s *socket, isEnabled bool) {
+	var events uint32
+	if isEnabled {
+		events = unix.EPOLLIN
+	}
+	_ = n.control(s, unix.EPOLL_CTL_MOD, events) // fails only after Close
+}
+
+// close ends Receiver.RunUntil. Closing the file waits for that, which may need the caller's locks.
+func (n *notifier) close() { go n.file.Close() }
+
+// getInputWaiter returns the connection whose Read waits for the socket's input.
+func (s *socket) getInputWaiter() syscall.RawConn {
+	if n := s.notifier.Load(); n != nil {
+		return n.raw
+	}
+	return s.raw
+}
