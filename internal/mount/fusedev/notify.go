@@ -7,6 +7,8 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/sys/blocking"
 )
 
 // The kernel refuses a notification about a node or name that it has already
@@ -16,7 +18,7 @@ import (
 // InvalidatePages writes back and drops a node's pages in a range, or from
 // offset on if length is zero. It waits for their unanswered READ requests.
 func (c *Connection) InvalidatePages(nodeID, offset, length uint64) {
-	c.notify(fuse.NOTIFY_INVAL_INODE, fuse.NotifyInvalInodeOut{Ino: nodeID, Off: int64(offset), Length: int64(length)})
+	c.notifyBlocking(fuse.NOTIFY_INVAL_INODE, fuse.NotifyInvalInodeOut{Ino: nodeID, Off: int64(offset), Length: int64(length)})
 	c.waitForWriteback(nodeID)
 }
 
@@ -37,7 +39,7 @@ func (c *Connection) InvalidateEntry(parentID uint64, name string) {
 	if parentID == RootID {
 		parentID = fuse.FUSE_ROOT_ID
 	}
-	c.notify(fuse.NOTIFY_INVAL_ENTRY, fuse.NotifyInvalEntryOut{Parent: parentID, NameLen: uint32(len(name))}, []byte(name+"\x00"))
+	c.notifyBlocking(fuse.NOTIFY_INVAL_ENTRY, fuse.NotifyInvalEntryOut{Parent: parentID, NameLen: uint32(len(name))}, []byte(name+"\x00"))
 }
 
 // WaitForInodeLock takes and releases the lock of a node that is no directory, for which InvalidateEntry does nothing else.
@@ -55,7 +57,7 @@ func (c *Connection) ExtendSize(nodeID, size uint64) {
 	vector[0].SetLen(len(message) - 1)
 	vector[1].SetLen(1)
 	_ = c.useDevice(func(descriptor int) error {
-		_, _, errno := unix.Syscall(unix.SYS_WRITEV, uintptr(descriptor), uintptr(unsafe.Pointer(&vector)), uintptr(len(vector)))
+		_, errno := blocking.Syscall6(unix.SYS_WRITEV, uintptr(descriptor), uintptr(unsafe.Pointer(&vector)), uintptr(len(vector)), 0, 0, 0)
 		return errno
 	})
 }
@@ -74,6 +76,15 @@ func (c *Connection) Prune(nodeIDs []uint64) {
 
 func (c *Connection) notify(code int32, parts ...any) {
 	_ = c.write(encodeNotification(code, parts...))
+}
+
+// notifyBlocking is notify for a notification that may wait for a request, whose handler then needs a P.
+func (c *Connection) notifyBlocking(code int32, parts ...any) {
+	message := encodeNotification(code, parts...)
+	_ = c.useDevice(func(descriptor int) error {
+		_, errno := blocking.Syscall6(unix.SYS_WRITE, uintptr(descriptor), uintptr(unsafe.Pointer(&message[0])), uintptr(len(message)), 0, 0, 0)
+		return errno
+	})
 }
 
 // encodeNotification joins parts, which have fixed sizes. go-fuse defines code as negative.

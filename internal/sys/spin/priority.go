@@ -19,7 +19,7 @@ const (
 	// raisedSlice lets a thread that wakes preempt others at once, in other cgroups too, since Linux 6.12.
 	raisedSlice = 100 * time.Microsecond
 	// monitorSlack is how much later than it has asked for the runtime's monitor may wake.
-	monitorSlack = 2 * time.Millisecond
+	monitorSlack = 25 * time.Millisecond
 )
 
 var (
