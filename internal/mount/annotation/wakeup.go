@@ -11,6 +11,8 @@ import (
 	"github.com/cilium/ebpf"
 	"github.com/cilium/ebpf/link"
 	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/sys/sharedbpf"
 )
 
 // The values of Worker.State.
@@ -33,11 +35,15 @@ const minDeferringCPUCount = 8
 
 // Waker is a BPF program that assigns each request of up to ConnectionCount FUSE connections to a worker of its
 // caller's CPU, or else signals the connection's reader ring. It signals no RELEASE, FORGET or INTERRUPT, and the
-// kernel may skip it, so its user must also poll. It stays attached until the process exits.
+// kernel may skip it, so its user must also poll. While attached, it runs for every FUSE request of the host.
 type Waker struct {
 	state   *wakeupDispatchState
 	rings   map[int]*WakeupRing // by key in the program's map
 	closers []io.Closer
+
+	programs      wakeupPrograms
+	defersSignals bool
+	links         []link.Link // empty unless it is attached
 }
 
 // Worker is the memory that a worker shares with the program. The program writes the other fields after
@@ -56,20 +62,20 @@ type WakeupRing struct {
 // Clear discards the signals.
 func (r *WakeupRing) Clear() { r.consumerPosition.Store(r.producerPosition.Load()) }
 
-// NewWaker returns a Waker without connections, which has rings for the workers of cpus.
+// NewWaker returns a detached Waker without connections, which has rings for the workers of cpus.
 func NewWaker(cpus *unix.CPUSet) (*Waker, error) {
-	w := &Waker{rings: map[int]*WakeupRing{}}
-	err := w.attachProgram(cpus)
+	w := &Waker{rings: map[int]*WakeupRing{}, defersSignals: cpus.Count() >= minDeferringCPUCount}
+	err := w.loadProgram(cpus)
 	if err == nil {
 		return w, nil
 	}
 	for _, closer := range w.closers {
 		_ = closer.Close() // err says more
 	}
-	return nil, fmt.Errorf("attach a BPF program that wakes workers: %w", err)
+	return nil, fmt.Errorf("load a BPF program that wakes workers: %w", err)
 }
 
-func (w *Waker) attachProgram(cpus *unix.CPUSet) error {
+func (w *Waker) loadProgram(cpus *unix.CPUSet) error {
 	specification, err := loadWakeup()
 	if err != nil {
 		return err
@@ -86,21 +92,35 @@ func (w *Waker) attachProgram(cpus *unix.CPUSet) error {
 	if err != nil {
 		return err
 	}
-	w.state = (*wakeupDispatchState)(address)
-	if err := w.addRings(objects.Rings, ringSpecification, cpus); err != nil {
-		return err
+	w.state, w.programs = (*wakeupDispatchState)(address), objects.wakeupPrograms
+	return w.addRings(objects.Rings, ringSpecification, cpus)
+}
+
+// Attach does nothing if w is attached. It must not overlap Detach.
+func (w *Waker) Attach() error {
+	if len(w.links) > 0 {
+		return nil
 	}
-	if cpus.Count() >= minDeferringCPUCount {
+	attached, err := link.AttachTracing(link.TracingOptions{Program: w.programs.WakeWorker})
+	if err != nil {
+		return fmt.Errorf("attach a BPF program that wakes workers: %w", err)
+	}
+	w.links = append(w.links, attached)
+	if w.defersSignals {
 		// A kernel without this tracepoint, such as 6.12, holds no lock at the other.
-		if attached, err := link.AttachRawTracepoint(link.RawTracepointOptions{Name: "sched_entry_tp", Program: objects.SendDeferredSignals}); err == nil {
-			w.closers, w.state.DefersSignals = append(w.closers, attached), 1
+		if attached, err := link.AttachRawTracepoint(link.RawTracepointOptions{Name: "sched_entry_tp", Program: w.programs.SendDeferredSignals}); err == nil {
+			w.links = append(w.links, attached)
+			atomic.StoreUint32(&w.state.DefersSignals, 1)
 		}
 	}
-	attached, err := link.AttachTracing(link.TracingOptions{Program: objects.WakeWorker})
-	if err == nil {
-		w.closers = append(w.closers, attached)
-	}
-	return err
+	return nil
+}
+
+// Detach is for a Waker without connections.
+func (w *Waker) Detach() {
+	atomic.StoreUint32(&w.state.DefersSignals, 0)
+	sharedbpf.CloseLinks(w.links)
+	w.links = nil
 }
 
 func (w *Waker) addRings(rings *ebpf.Map, specification *ebpf.MapSpec, cpus *unix.CPUSet) error {

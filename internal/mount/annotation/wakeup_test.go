@@ -14,6 +14,10 @@ func TestWakerLoadsWhereverTheAnnotationDoes(t *testing.T) {
 		cpus.Set(cpu)
 	}
 	_, annotationErr := joinSource(programName)
-	_, err := NewWaker(&cpus)
+	waker, err := NewWaker(&cpus)
+	for attempt := 0; attempt < 2 && err == nil; attempt++ {
+		err = waker.Attach()
+		waker.Detach()
+	}
 	require.Equal(t, annotationErr == nil, err == nil, "annotation: %v; waker: %+v", annotationErr, err)
 }

@@ -22,6 +22,8 @@ const (
 	sampleCount, readerBackoff = 1024, time.Second
 	// superviseInterval, doubled, bounds the wait of a request that has woken nobody, or whose worker cannot run.
 	superviseInterval = time.Millisecond
+	// detachDelay after the last busy connection, the program is detached. Each process's costs every request of the host 0.3 µs or more.
+	detachDelay = 10 * time.Second
 	// overdueTime is how long a request may stay in a mailbox.
 	overdueTime = 200 * time.Microsecond
 )
@@ -37,8 +39,9 @@ type dispatcher struct {
 	workers     [][annotation.WorkersPerCPU]*cpuWorker // by CPU; nil for one that the process may not use
 	connections [annotation.ConnectionCount]atomic.Pointer[Connection]
 
-	// mu guards the changes of connections and of isSupervised.
-	mu sync.Mutex
+	// mu guards the changes of connections and of isSupervised, and the attachment of waker.
+	mu          sync.Mutex
+	detachTimer *time.Timer
 	// isSupervised holds while there is a connection, or a worker with the idle policy.
 	isSupervised atomic.Bool
 }
@@ -95,11 +98,15 @@ func (s *dispatchState) checkReaderShare(receivedCount uint64) (isExcessive bool
 // createDispatcher takes about 50 ms, during which readers serve every request.
 func createDispatcher(logger *slog.Logger) {
 	waker, err := annotation.NewWaker(spin.UsableCPUs)
+	if err == nil {
+		err = waker.Attach() // to report a refusal
+	}
 	if err != nil {
 		logger.Info("requests are not served on their callers' CPUs", "error", err, "remedy", annotation.Remedy)
 		return
 	}
 	d := &dispatcher{waker: waker}
+	d.detachTimer = time.AfterFunc(0, d.detachIfUnused)
 	for cpu, remainingCount := 0, spin.UsableCPUs.Count(); remainingCount > 0; cpu++ {
 		var workers [annotation.WorkersPerCPU]*cpuWorker
 		if spin.UsableCPUs.IsSet(cpu) {
@@ -157,7 +164,7 @@ func (d *dispatcher) addConnection(c *Connection) {
 	for index < len(d.connections) && d.connections[index].Load() != nil {
 		index++
 	}
-	if index == len(d.connections) || device == 0 || c.dispatch.isActive() {
+	if index == len(d.connections) || device == 0 || c.dispatch.isActive() || d.waker.Attach() != nil {
 		return
 	}
 	ring := d.waker.GetReaderRing(index)
@@ -235,8 +242,18 @@ func (d *dispatcher) tryEndSupervision() bool {
 	d.visitWorkers(func(w *cpuWorker, thread *spin.PinnedThread) {
 		isNeeded = isNeeded || thread.MayBeIdle() || w.mailbox.Load() != nil
 	})
-	d.isSupervised.Store(isNeeded)
+	if d.isSupervised.Store(isNeeded); !isNeeded {
+		d.detachTimer.Reset(detachDelay)
+	}
 	return !isNeeded
+}
+
+func (d *dispatcher) detachIfUnused() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if !d.isSupervised.Load() {
+		d.waker.Detach()
+	}
 }
 
 // handleOverdueRequests empties the mailboxes of the workers that have not resumed.
