@@ -234,7 +234,7 @@ func (t *Tracker) UpdateOldestStart() {
 	t.mu.Lock()
 	t.postponeStartsLocked(t.client.GetProgress())
 	if hasStalled && t.noteStallLocked(now) {
-		time.AfterFunc(scanDelay, t.addQueuedCalls)
+		t.scheduleScanLocked()
 	}
 	t.mayHaveSlowCalls.Store(len(t.slowCalls) > 0 || !t.unscannedSince.IsZero())
 	for id, call := range t.slowCalls {
@@ -299,7 +299,28 @@ func (t *Tracker) addQueuedCalls() {
 	if scanStart.After(t.unscannedSince) {
 		t.unscannedSince = scanStart
 	}
-	time.AfterFunc(scanDelay, t.addQueuedCalls)
+	t.scheduleScanLocked()
+}
+
+func (t *Tracker) scheduleScanLocked() {
+	earlierCredit := t.progress.Credit
+	time.AfterFunc(scanDelay, func() {
+		if !t.postponeScan(earlierCredit) {
+			t.addQueuedCalls()
+		}
+	})
+}
+
+// postponeScan reports whether the server's progress since earlierCredit has kept every call that no scan has
+// found younger than it is at a first scan. On an overloaded server, the scans would take most of a mount's CPU time.
+func (t *Tracker) postponeScan(earlierCredit time.Duration) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.progress.Credit-earlierCredit < scanDelay/2 || time.Since(t.unscannedSince) >= maxStallDetectionDelay+scanDelay {
+		return false
+	}
+	t.scheduleScanLocked()
+	return true
 }
 
 // getAssumedStartLocked returns the earliest start of a call that slowCalls lacks.
