@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"os"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/cilium/ebpf"
+	"golang.org/x/sys/unix"
 )
 
 // Since Linux 7.0 a tracepoint's program can be preempted, and the kernel then skips it for every other thread
@@ -28,16 +30,30 @@ type skipCounter struct {
 func (c *skipCounter) readCount() SkipCount {
 	var count uint64
 	for _, program := range c.programs {
-		statistics, err := program.Stats()
-		if err != nil {
+		programCount, ok := readSkippedRunCount(program)
+		if !ok {
 			return SkipCount(-c.failureCount.Add(1))
 		}
-		count += statistics.RecursionMisses
+		count += programCount
 	}
 	if c.latestCount.Load() != count { // all CPUs share the cache line
 		c.latestCount.Store(count)
 	}
 	return SkipCount(count)
+}
+
+// readSkippedRunCount is ebpf.Program.Stats without its allocations, since most upcalls need it.
+func readSkippedRunCount(program *ebpf.Program) (count uint64, ok bool) {
+	var info struct { // the start of struct bpf_prog_info
+		_               [208]byte
+		recursionMisses uint64
+	}
+	attributes := struct { // of BPF_OBJ_GET_INFO_BY_FD
+		descriptor, size uint32
+		info             unsafe.Pointer
+	}{uint32(program.FD()), uint32(unsafe.Sizeof(info)), unsafe.Pointer(&info)}
+	_, _, errno := unix.RawSyscall(unix.SYS_BPF, unix.BPF_OBJ_GET_INFO_BY_FD, uintptr(unsafe.Pointer(&attributes)), unsafe.Sizeof(attributes))
+	return info.recursionMisses, errno == 0
 }
 
 // GetEarlierSkipCount returns the SkipCount of some earlier time. It makes no system call.
