@@ -9,6 +9,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+const inputEvents = unix.EPOLLIN | unix.EPOLLET
+
 // notifier is an epoll instance with one direct socket. Go's poller watches it in place of that socket, so
 // that it can be disabled while a caller waits for the socket on its own thread. A reply through Go's poller
 // wakes about five threads; see journal/sparse-calls.md.
@@ -40,7 +42,7 @@ func (s *socket) addNotifier() error {
 	n := &notifier{file: os.NewFile(uintptr(descriptor), "epoll")}
 	n.raw, _ = n.file.SyscallConn() // fails only for a nil file
 	s.notifier.Store(n)             // first, so that a concurrent Close either sees it or fails the next step
-	if err = errors.Join(err, n.control(s, unix.EPOLL_CTL_ADD, unix.EPOLLIN)); err != nil {
+	if err = errors.Join(err, n.control(s, unix.EPOLL_CTL_ADD, inputEvents)); err != nil {
 		n.close()
 	}
 	return err
@@ -60,7 +62,7 @@ func (n *notifier) control(s *socket, operation int, events uint32) error {
 func (n *notifier) setEnabled(s *socket, isEnabled bool) {
 	var events uint32
 	if isEnabled {
-		events = unix.EPOLLIN
+		events = inputEvents
 	}
 	_ = n.control(s, unix.EPOLL_CTL_MOD, events) // fails only after Close
 }
@@ -68,10 +70,16 @@ func (n *notifier) setEnabled(s *socket, isEnabled bool) {
 // close ends Receiver.RunUntil. Closing the file waits for that, which may need the caller's locks.
 func (n *notifier) close() { go n.file.Close() }
 
-// getInputWaiter returns the connection whose Read waits for the socket's input.
-func (s *socket) getInputWaiter() syscall.RawConn {
-	if n := s.notifier.Load(); n != nil {
-		return n.raw
+// readUntil calls isDone now and whenever input arrives, until it returns true or the socket is closed.
+func (s *socket) readUntil(isDone func() bool) error {
+	n := s.notifier.Load()
+	if n == nil {
+		return s.raw.Read(func(uintptr) bool { return isDone() })
 	}
-	return s.raw
+	var events [1]unix.EpollEvent
+	return n.raw.Read(func(instance uintptr) bool {
+		// Enabling wakes nobody while an earlier event is unread (ep_modify in Linux). Without a timeout, no signal fails this.
+		_, _ = unix.EpollWait(int(instance), events[:], 0)
+		return isDone()
+	})
 }

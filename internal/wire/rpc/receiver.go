@@ -59,7 +59,7 @@ func (r *Receiver) RunUntil(isDone func() bool) (err error) {
 	}
 	if s == nil {
 		isOver()
-	} else if waitErr := s.getInputWaiter().Read(func(uintptr) bool { return isOver() }); waitErr != nil { // again whenever data arrives
+	} else if waitErr := s.readUntil(isOver); waitErr != nil { // again whenever data arrives
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		r.err = cmp.Or(r.err, waitErr)
