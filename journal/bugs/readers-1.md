@@ -1,6 +1,6 @@
 # readers-1: under `nelfs run`, a read-only host gets EROFS for names that exist
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -14,12 +14,10 @@ On a host that an export rule makes read-only, `nelfs run flock -s EXISTING true
 
 The library's ticket makes the mount answer the last lookup with "absent", and rely on the server to report a name that exists. `connection.checkRights` refuses every mutation before the walk, and the mount passes that `EROFS` on, instead of making the kernel start again with real lookups.
 
+## Fix
+
+After `EROFS` for a predicted mutation, the kernel walks again with real lookups.
+
 ## Test
 
-`library_gives_erofs_on_read_only_host.py`, which is expected to fail.
-
-## Known issue
-
-| Group | Severity | Trigger | Result | To avoid it |
-|---|---|---|---|---|
-| Permissions and identity | wrong answer | Under `nelfs run`, a read-only host uses `O_CREAT` or `mkdir` on a name that exists | `EROFS`, so `flock` fails | The plain mount |
+`library_gives_erofs_on_read_only_host.py`.

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# reproduction: bug=readers-1 set=quick expected=library=.*EROFS
+# reproduction: bug=readers-1 set=quick expected=pass
 """readers-1: under `nelfs run`, a read-only host gets EROFS from O_CREAT and mkdir on names that exist."""
 import os
 import sys

@@ -214,7 +214,9 @@ func (u *Upcall) sendPredicted(p *prediction, request protocol.Request) (*protoc
 	*p = prediction{}
 	reply, status := u.walker.server.Send(&request)
 	// A directory that has become a symlink gives ENOTDIR if it is the parent, and ELOOP further up.
-	if reply != nil && (hasAnswers && reply.Errno == unix.ESTALE || hasPath && (reply.Errno == unix.ENOTDIR || reply.Errno == unix.ELOOP) || assumesAbsence && reply.Errno == unix.EEXIST) {
+	// A host that may not write gets EROFS before the server has looked at any name.
+	if reply != nil && (hasAnswers && reply.Errno == unix.ESTALE || (hasAnswers || hasPath) && reply.Errno == unix.EROFS ||
+		hasPath && (reply.Errno == unix.ENOTDIR || reply.Errno == unix.ELOOP) || assumesAbsence && reply.Errno == unix.EEXIST) {
 		return nil, u.RequestSecondWalk()
 	}
 	return reply, status
