@@ -19,7 +19,7 @@ import (
 var ErrUnknownRingCredentials = errors.New("the groups of an io_uring request are unknown")
 
 // ReadCredentials completes the uid and gid of the thread's request with its
-// groups and, for uid 0, the capabilities that it lacks. isOpen marks an
+// groups and capabilities. isOpen marks an
 // OPEN or OPENDIR, the only such request that io_uring can make without a worker.
 // The caller must not modify the groups.
 func (t *Thread) ReadCredentials(uid, gid uint32, isOpen bool, getSystemCall func() *SystemCall) (protocol.Credentials, error) {
@@ -29,6 +29,9 @@ func (t *Thread) ReadCredentials(uid, gid uint32, isOpen bool, getSystemCall fun
 		if credentials.Groups, hasGroups = a.ReadGroups(); hasGroups {
 			if uid == 0 {
 				credentials.MissingCapabilities = protocol.FileCapabilities &^ t.getValidCapabilities(a)
+			}
+			if uid != 0 || credentials.MissingCapabilities != 0 {
+				credentials.OwnerCapabilities = t.getOwnerCapabilities(a, uid, gid)
 			}
 			return credentials, nil
 		}
@@ -57,6 +60,19 @@ func (t *Thread) getValidCapabilities(a *annotation.Annotation) uint32 {
 		return uint32(capabilities)
 	}
 	return 0
+}
+
+// getOwnerCapabilities returns those of the request that override the modes of the files with uid and gid, in a user namespace.
+func (t *Thread) getOwnerCapabilities(a *annotation.Annotation, uid, gid uint32) uint32 {
+	all, namespace := a.GetCapabilities()
+	capabilities := uint32(all) & protocol.ModeCapabilities
+	if namespace != annotation.OwnNamespace || capabilities == 0 {
+		return 0
+	}
+	if view, ok := t.GetView(); !ok || !view.UIDMap.hasID(uid) || !view.GIDMap.hasID(gid) {
+		return 0
+	}
+	return capabilities
 }
 
 // findRootCapabilities returns the file capabilities of a request with uid 0 and no annotation.

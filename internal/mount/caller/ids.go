@@ -3,6 +3,7 @@ package caller
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -54,13 +55,19 @@ func (t *Thread) readIDMap(kind string) (*IDMap, error) {
 	return result, nil
 }
 
+func (r idRange) hasID(id uint32) bool { return id >= r.outer && id-r.outer < r.count }
+
+func (m *IDMap) hasID(id uint32) bool {
+	return m == nil || slices.ContainsFunc(m.ranges, func(r idRange) bool { return r.hasID(id) })
+}
+
 // TranslateID returns id as stat shows it in the namespace.
 func (m *IDMap) TranslateID(id uint32) uint32 {
 	if m == nil {
 		return id
 	}
 	for _, r := range m.ranges {
-		if id >= r.outer && id-r.outer < r.count {
+		if r.hasID(id) {
 			return r.inner + id - r.outer
 		}
 	}

@@ -183,7 +183,7 @@ func (u *libraryUpcall) inspectPath(request *libraryRequest) ([]byte, fuse.Statu
 	switch request.op { //nolint:exhaustive // The others are plain lookups.
 	case libraryAccess:
 		// access(2) checks the real IDs and root's permitted capabilities, and a request has the effective ones.
-		if request.flags&unix.AT_EACCESS == 0 && (!request.hasRealIDs || u.isConfinedRoot()) {
+		if request.flags&unix.AT_EACCESS == 0 && (!request.hasRealIDs || u.mayHaveOtherCapabilities()) {
 			return nil, pathwalk.StatusDeclined
 		}
 		final.Op, final.Mode = protocol.OpAccess, request.mode&7
@@ -212,13 +212,21 @@ func (u *libraryUpcall) inspectPath(request *libraryRequest) ([]byte, fuse.Statu
 	}
 }
 
-// isConfinedRoot reports whether the caller has uid 0, and may lack an effective capability on files.
-func (u *libraryUpcall) isConfinedRoot() bool {
-	if u.Header.Uid != 0 {
+// mayHaveOtherCapabilities reports whether access(2) may check other capabilities on files than the request has:
+// root's permitted ones, or none for another user. Both are the users of the caller's namespace.
+func (u *libraryUpcall) mayHaveOtherCapabilities() bool {
+	isRoot := u.view.UIDMap.TranslateID(u.Header.Uid) == 0
+	if u.Header.Uid != 0 && u.view.UIDMap == nil {
 		return false
 	}
 	credentials, status := u.ReadCredentials()
-	return !status.Ok() || credentials.MissingCapabilities != 0
+	switch {
+	case !status.Ok(), credentials.MissingCapabilities != 0:
+		return true
+	case isRoot:
+		return u.Header.Uid != 0 && credentials.OwnerCapabilities != protocol.ModeCapabilities
+	}
+	return credentials.OwnerCapabilities != 0
 }
 
 // prepareOpen reports a failed walk, or makes a plan for the openat that follows.

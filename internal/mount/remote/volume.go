@@ -42,6 +42,15 @@ func NewVolume(client Client, device *kernel.Device, nodes *inode.Table, logger 
 
 // Send makes one call. The reply is nil if the outcome is unknown.
 func (v *Volume) Send(request *protocol.Request) (*protocol.Reply, fuse.Status) {
+	if request.Caller.OwnerCapabilities != 0 { // with which no cache or event loop would answer
+		plain := *request
+		plain.Caller.OwnerCapabilities = 0
+		reply, err := v.call(&plain)
+		if err != nil || reply.Errno != unix.EACCES {
+			return ConvertResult(reply, err)
+		}
+		v.ReleaseHolds(reply)
+	}
 	return ConvertResult(v.call(request))
 }
 

@@ -82,6 +82,14 @@ func RunWithoutResourceLimits(credentials protocol.Credentials, action func() er
 	return RunAs(credentials, func() error { return runWithCapabilities(1<<unix.CAP_SYS_RESOURCE, 0, action) })
 }
 
+// RunWithModeCapabilities calls action inside RunAs, with those of capabilities that are protocol.ModeCapabilities.
+func RunWithModeCapabilities(capabilities uint32, action func() error) error {
+	if capabilities&protocol.ModeCapabilities == 0 {
+		return action()
+	}
+	return runWithCapabilities(capabilities&protocol.ModeCapabilities, 0, action)
+}
+
 // runWithCapabilities calls action while the locked thread's effective set has the permitted ones of added, and lacks dropped.
 func runWithCapabilities(added, dropped uint32, action func() error) error {
 	header := unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}

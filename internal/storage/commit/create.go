@@ -112,6 +112,9 @@ func prepareCreateTemporary(p *plan) error {
 	if err := directory.Stat(); err != nil {
 		return err
 	}
+	if err := p.grantOwnerCapabilities(directory); err != nil {
+		return err
+	}
 	p.intent.Entry.Parent, p.intent.Durability = directory.ID, record.DurableBySync
 	return p.prepareNewFile((&binding{parent: directory}).checkCreation, nil)
 }

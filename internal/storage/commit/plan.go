@@ -117,6 +117,7 @@ func (p *plan) getCredentials() protocol.Credentials {
 	if p.call.Request.Handle != nil && granted.UID == 0 && caller.UID != 0 {
 		return protocol.Credentials{UID: caller.UID, GID: caller.GID}
 	}
+	granted.OwnerCapabilities = p.call.OwnerCapabilities
 	return fscall.SelectGroups(granted, p.call.RelevantGroups)
 }
 
@@ -201,7 +202,10 @@ func (p *plan) lock(file *tree.File, bindings ...*binding) error {
 			return err
 		}
 	}
-	return p.findRelevantGroups(files)
+	if err := p.findRelevantGroups(files); err != nil {
+		return err
+	}
+	return p.grantOwnerCapabilities(file, bindings...)
 }
 
 // lockEntries excludes the listings of the directories whose entries the intent changes, until unlock. It follows the intent's flush.
@@ -223,7 +227,7 @@ func movesDirectory(bindings []*binding) bool {
 // lockName resolves and locks the name that the call creates or removes. If mustBeAbsent is true, it may fail as checkCreation does.
 func (p *plan) lockName(mustBeAbsent bool) (*binding, error) {
 	b, err := p.resolveName(&p.call.Request.Target)
-	if err == nil && mustBeAbsent {
+	if err == nil && mustBeAbsent && p.call.Request.Caller.OwnerCapabilities == 0 {
 		err = p.rejectExistingName(b)
 	}
 	if err != nil {

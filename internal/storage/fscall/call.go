@@ -66,6 +66,8 @@ type Call struct {
 	RelevantGroups []uint32     // for SelectGroups, once every file that the call checks is locked
 	LockedFiles    []*tree.File // those files, for a mutation
 	pass           passState
+	// OwnerCapabilities apply to every check of RunAsUser. A mutation sets them, once it has locked its files.
+	OwnerCapabilities uint32
 	// SearchedDirectory, unless it is zero, is the last directory of the path, which the kernel has let the user search since the call arrived.
 	SearchedDirectory protocol.FileID
 

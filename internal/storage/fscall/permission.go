@@ -26,6 +26,11 @@ func (c *Call) RunAsUser(action func(isFinal bool) error) error {
 	if err := c.LoadUser(); err != nil {
 		return err
 	}
+	if check := action; c.OwnerCapabilities != 0 {
+		action = func(isFinal bool) error {
+			return identity.RunWithModeCapabilities(c.OwnerCapabilities, func() error { return check(isFinal) })
+		}
+	}
 	if c.User.Claimed != nil && c.mayDependOnDroppedIDs() {
 		return c.runBothPasses(action)
 	}

@@ -39,8 +39,8 @@ func GetReadHolds(access uint32, isDirectory bool) protocol.HoldSet {
 	return protocol.HoldRead
 }
 
-// getCheckedAccess returns the access for which an open request needs permission.
-func getCheckedAccess(request *protocol.Request) uint32 {
+// GetCheckedAccess returns the access for which an open request needs permission.
+func GetCheckedAccess(request *protocol.Request) uint32 {
 	if request.OpenFlags&unix.O_TRUNC != 0 {
 		return GetOpenAccess(request) | unix.W_OK
 	}
@@ -49,7 +49,7 @@ func getCheckedAccess(request *protocol.Request) uint32 {
 
 // CheckOpenType makes those checks of CheckOpen that precede the permission check. fileType has the S_IFMT bits.
 func CheckOpenType(request *protocol.Request, fileType uint32) error {
-	switch access, flags := getCheckedAccess(request), request.OpenFlags; {
+	switch access, flags := GetCheckedAccess(request), request.OpenFlags; {
 	case flags&unix.O_DIRECTORY != 0 && fileType != unix.S_IFDIR:
 		return unix.ENOTDIR
 	case fileType == unix.S_IFLNK:
@@ -69,7 +69,7 @@ func CheckOpen(request *protocol.Request, file *tree.File) error {
 	if err := CheckOpenType(request, file.Attributes.GetType()); err != nil {
 		return err
 	}
-	access, flags := getCheckedAccess(request), request.OpenFlags
+	access, flags := GetCheckedAccess(request), request.OpenFlags
 	if err := file.CheckAccess(access); err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/state/session"
+	"nelmark.example/nelfs/internal/state/identity"
 	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/tree"
@@ -139,7 +140,9 @@ func (e *Execution) RunCall(execute func(*Execution) error) error {
 			return x.Lifecycle.Fail(err)
 		}
 	}
-	err := e.driver.RunAsUser(func() error { return execute(e) })
+	err := e.driver.RunAsUser(func() error {
+		return identity.RunWithModeCapabilities(e.Credentials.OwnerCapabilities, func() error { return execute(e) })
+	})
 	if err == nil && e.Op == protocol.OpCreateTemporary {
 		x.Tree.Aliases.Assign(e.Target, e.NewID)
 		if err = e.driver.LinkTemporary(); err == nil {

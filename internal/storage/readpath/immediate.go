@@ -92,7 +92,7 @@ func (w *Workspace) openPath(user *protocol.Credentials, base *tree.File, path s
 
 // IsImmediate reports whether TryRead may complete request.
 func IsImmediate(request *protocol.Request) bool {
-	if request.Flags&^(protocol.FlagFollow|protocol.FlagDeferrable) != 0 {
+	if request.Flags&^(protocol.FlagFollow|protocol.FlagDeferrable) != 0 || request.Caller.OwnerCapabilities != 0 {
 		return false
 	}
 	switch request.Op { //nolint:exhaustive // No other is.

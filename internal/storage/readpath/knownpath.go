@@ -17,7 +17,7 @@ import (
 // readKnownPath executes a lookup, access or open, if at most the last
 // component of its path is outside the cache.
 func (r *Reader) readKnownPath(call *fscall.Call, base *tree.File) error {
-	if op := call.Request.Op; op != protocol.OpLookup && op != protocol.OpAccess && op != protocol.OpOpen {
+	if op := call.Request.Op; op != protocol.OpLookup && op != protocol.OpAccess && op != protocol.OpOpen || call.Request.Caller.OwnerCapabilities != 0 {
 		return resolve.ErrUnknownPath
 	}
 	if err := call.LoadUser(); err != nil {

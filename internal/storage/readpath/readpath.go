@@ -129,7 +129,7 @@ func (r *Reader) readTarget(call *fscall.Call) error {
 				}
 				return fscall.ErrSymlink
 			case isLast && !isFollowed:
-				return r.inspectTarget(call, file, isFinal)
+				return call.RunAsOwner(file, func() error { return r.inspectTarget(call, file, isFinal) })
 			}
 			return nil
 		})
@@ -159,7 +159,9 @@ func (r *Reader) readBase(call *fscall.Call, base *tree.File) error {
 				return err
 			}
 		}
-		err = call.RunAsUser(func(isFinal bool) error { return r.inspectTarget(call, base, isFinal) })
+		err = call.RunAsUser(func(isFinal bool) error {
+			return call.RunAsOwner(base, func() error { return r.inspectTarget(call, base, isFinal) })
+		})
 	}
 	if call.User != nil {
 		call.Reply.Entries = []protocol.Entry{fscall.MakeEntry(base.ID, base.Attributes)}

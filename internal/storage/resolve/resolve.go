@@ -91,7 +91,11 @@ func (r *Resolver) visitChild(call *fscall.Call, directory *tree.File, name stri
 	r.Keys.Lock(nameLock)
 	defer r.Keys.Unlock(nameLock)
 	generation := r.Watch.GetGeneration()
-	child, err := r.Tree.OpenChild(directory, name)
+	var child *tree.File
+	err := call.RunAsOwner(directory, func() (err error) {
+		child, err = r.Tree.OpenChild(directory, name)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -99,7 +99,7 @@ func (v *Volume) executeInSlot(call *fscall.Call, attempt func() (session.Result
 			return result, err
 		}
 		call.EnterPhase(fscall.PhasePostponed)
-		call.RelevantGroups, call.LockedFiles = nil, nil // the next attempt walks its path again
+		call.RelevantGroups, call.LockedFiles, call.OwnerCapabilities = nil, nil, 0 // the next attempt walks its path again
 		recallErr = call.RunPostponedWait()
 		if v.recalls.IsInterrupted() { // the next process or primary gets the call again
 			attempt = func() (session.Result, error) { return session.Result{IsLate: true}, nil }

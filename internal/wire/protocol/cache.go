@@ -75,7 +75,7 @@ func (call *CacheCall) Code(c *codec.Codec) {
 
 // IsCacheable reports whether a mount may send r to a cache, which declines any other call.
 func (r *Request) IsCacheable() bool {
-	if r.LockSession != 0 {
+	if r.LockSession != 0 || r.Caller.OwnerCapabilities != 0 {
 		return false
 	}
 	switch r.Op {

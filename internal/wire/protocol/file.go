@@ -59,7 +59,16 @@ type Credentials struct {
 	Groups   []uint32
 	// MissingCapabilities are the FileCapabilities that a caller with uid 0 lacks. Other uids have none.
 	MissingCapabilities uint32
+	// OwnerCapabilities are the ModeCapabilities that the caller has in a user namespace. In a request they apply only to
+	// the files with UID and GID. In a log record they apply to the whole system call. Release 06d6d31 ignores them.
+	OwnerCapabilities uint32
 }
+
+// ModeCapabilities override a file's mode. On its own files, they give a caller nothing that chmod does not.
+const ModeCapabilities uint32 = 1<<unix.CAP_DAC_OVERRIDE | 1<<unix.CAP_DAC_READ_SEARCH
+
+// ownerCapabilityShift puts OwnerCapabilities above MissingCapabilities in one encoded word.
+const ownerCapabilityShift = 16
 
 // FileCapabilities are the capabilities that override a file's owner and mode.
 // The client's kernel checks the others.
@@ -68,13 +77,14 @@ const FileCapabilities uint32 = 1<<unix.CAP_CHOWN | 1<<unix.CAP_DAC_OVERRIDE | 1
 // capabilityMarker is (gid_t)-1, which no process can have as a group.
 const capabilityMarker = 1<<32 - 1
 
-// GetEncodedGroups returns Groups, followed by a marker and MissingCapabilities
+// GetEncodedGroups returns Groups, followed by a marker and both sets of capabilities
 // if there are any. Requests, handles and log records share this encoding.
 func (r *Credentials) GetEncodedGroups() []uint32 {
-	if r.MissingCapabilities == 0 {
+	capabilities := r.MissingCapabilities | r.OwnerCapabilities<<ownerCapabilityShift
+	if capabilities == 0 {
 		return r.Groups
 	}
-	return append(slices.Clip(r.Groups), capabilityMarker, r.MissingCapabilities)
+	return append(slices.Clip(r.Groups), capabilityMarker, capabilities)
 }
 
 // Code implements codec.Message.
@@ -88,9 +98,10 @@ func (r *Credentials) Code(c *codec.Codec) {
 	if !c.IsDecoding() {
 		return
 	}
-	r.Groups, r.MissingCapabilities = groups, 0
+	r.Groups, r.MissingCapabilities, r.OwnerCapabilities = groups, 0, 0
 	if count := len(groups) - 2; count >= 0 && groups[count] == capabilityMarker && groups[count+1] != 0 {
-		r.Groups, r.MissingCapabilities = groups[:count], groups[count+1]
+		r.Groups, r.OwnerCapabilities = groups[:count], groups[count+1]>>ownerCapabilityShift
+		r.MissingCapabilities = groups[count+1] & (1<<ownerCapabilityShift - 1)
 	}
 	c.CheckLength(len(r.Groups), MaxGroupCount) // the marker and the capabilities do not count
 }
