@@ -18,8 +18,8 @@ func (p *plan) grantOwnerCapabilities(target *tree.File, bindings ...*binding) e
 	if err := call.LoadUser(); err != nil {
 		return err
 	}
-	allows := func(file *tree.File, access uint32) bool {
-		return call.IsOwnFile(file) || call.CheckAsUser(func() error { return file.CheckAccess(access) }) == nil
+	allows := func(file *tree.File, mask uint32) bool {
+		return call.IsOwnFile(file) || call.CheckAsUser(func() error { return file.CheckAccess(mask) }) == nil
 	}
 	op, isExclusive := call.Request.Op, call.Request.OpenFlags&(unix.O_CREAT|unix.O_EXCL) == unix.O_CREAT|unix.O_EXCL
 	// fs.protected_hardlinks asks for read and write permission. Any other call with a target checks no further file.

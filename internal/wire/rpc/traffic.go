@@ -45,7 +45,7 @@ func (c *Conn) controlSocket(use func(descriptor int)) {
 	if s == nil {
 		return
 	}
-	raw, _ := s.SyscallConn() // fails only for a nil connection
+	raw, _ := s.SyscallConn()                                          // fails only for a nil connection
 	_ = raw.Control(func(descriptor uintptr) { use(int(descriptor)) }) // fails only after Close
 }
 
