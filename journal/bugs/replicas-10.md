@@ -1,6 +1,6 @@
 # replicas-10: a standby that lacks the space for one write scans the whole tree
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -14,12 +14,10 @@ One write that the standby could not apply caused a scan. Four writers that fill
 
 A recovery that ends with `ApplyErr` discards the journal of changes.
 
+## Fix
+
+After `ENOSPC`, the logged changes join the journal without a position, so the catch-up copies them again.
+
 ## Test
 
 `full_standby_scans_whole_tree.py`.
-
-## Known issue
-
-| Group | Severity | Trigger | Result | To avoid it |
-|---|---|---|---|---|
-| Full or damaged disks | error or delay | A standby's disk is full before its primary's | Its catch-up scans every file, and there is one copy meanwhile | Give both disks free space |

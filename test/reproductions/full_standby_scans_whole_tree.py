@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# reproduction: bug=replicas-10 set=long expected=scan_count=[1-9]
+# reproduction: bug=replicas-10 set=long expected=pass
 """A standby that has lacked the space for one write has neither a new nor an old disk, so its catch-up must copy only the changes.
 
 CONTROL=1 kills the standby instead of filling its disk.

@@ -3,7 +3,10 @@ package volume
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/storage/changejournal"
 	"nelmark.example/nelfs/internal/storage/record"
@@ -40,6 +43,18 @@ func (v *Volume) journalLoggedChanges(logged *recovery.Redo) error {
 	}
 	v.journal.ExplainCrash(all.Files)
 	return err
+}
+
+// journalUnappliedChanges follows a standby's recovery that has failed with cause. After a lack of space, its tree
+// differs only in the logged changes, whatever their positions. Any other cause means that the tree is not as expected.
+func (v *Volume) journalUnappliedChanges(logged *recovery.Redo, cause error) error {
+	if !errors.Is(cause, unix.ENOSPC) {
+		v.journal.Discard(cause)
+		return nil
+	}
+	return logged.VisitChanges(func(in *record.Intent, created protocol.FileID, _ wal.Position) {
+		v.journal.AddIntent(in, created, changejournal.NoPosition)
+	})
 }
 
 // noteProgress tells the journal which changes the tree has. The caller holds roleMu, or is loading the replica.

@@ -55,8 +55,7 @@ func (v *Volume) recover() (err error) {
 			v.options.Logger.Error("the standby cannot apply its log, and cannot take over", "error", err,
 				"remedy", "none, if its primary is running, from which it will catch up; otherwise repair the cause and restart the server")
 			v.follower.ApplyErr = err
-			v.journal.Discard(err)
-			return nil
+			return v.journalUnappliedChanges(logged, err)
 		}
 	} else if err = r.Run(v.options.keepsExtensions); err == nil {
 		v.startEpochAfterRedo(r)
