@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# reproduction: bug=replicas-9 set=long expected=after a failover a read gave ENOENT
+# reproduction: bug=replicas-9 set=long expected=pass
 """A standby whose files were changed while its server was down must have them repaired before it is "in sync".
 
 One inode of the stopped standby's ext4 is damaged, and e2fsck removes that file. It sets no ctime. CONTROL=1 removes the file with unlink.

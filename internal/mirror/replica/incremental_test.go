@@ -448,6 +448,25 @@ func TestCatchUpScansWithoutACompleteJournal(t *testing.T) {
 	}
 }
 
+// Neither tool sets a ctime when it removes a damaged file.
+func TestCatchUpScansAfterARepairOfTheFileSystem(t *testing.T) {
+	runOnJournaledPairs(t, func(t *testing.T, p *journaledPair) {
+		const script = `case $1 in
+ext4) debugfs -w -R "clri /export/static/0/3" "$0" && { E2FSCK_TIME=$(($(date +%s) + 1)) e2fsck -fy "$0"; [ $? -le 1 ]; } ;;
+xfs) xfs_db -x -c "path /export/static/0/3" -c "write -d core.mode 0" "$0" && xfs_repair "$0" ;;
+esac`
+		image := p.disks[1].Image
+		p.stopStandby()
+		require.NoError(t, image.Unmount())
+		output, err := exec.Command("sh", "-c", script, image.Path, image.FileSystem).CombinedOutput()
+		require.NoError(t, errors.Join(err, image.Mount()), "%s", output)
+		require.NoFileExists(t, p.disks[1].GetPath("static/0/3"))
+		p.returnStandby()
+		p.waitUntilInSync()
+		require.Empty(t, p.verify().Differences)
+	})
+}
+
 // A disk from before the last catch-up needs a scan, and so does one from after it that the primary's journal no longer reaches.
 func TestCatchUpScansASnapshotOfAFollowingStandby(t *testing.T) {
 	t.Parallel()

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"nelmark.example/nelfs/internal/storage/backing"
+	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/wire/codec"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -25,7 +26,7 @@ import (
 // The last frame has the current header. A crash can cut the last frame short; any other damage discards the journal.
 
 const (
-	formatVersion   = 1
+	formatVersion   = 2 // version 1 lacks repairMark
 	frameHeaderSize = 12
 	// The file is rewritten once it exceeds twice the size of its live segments by maxWasteSize.
 	maxWasteSize = 256 << 10
@@ -40,6 +41,7 @@ type fileHeader struct {
 	isWatching   bool // the replica is running without a gap, so watchedUntil advances at each Save
 	periodNumber uint64
 	periods      []period // established
+	repairMark   tree.RepairMark
 }
 
 type frame struct {
@@ -48,8 +50,10 @@ type frame struct {
 	segments []segment
 }
 
+func (f *frame) isReadable() bool { return 1 <= f.version && f.version <= formatVersion }
+
 func (f *frame) Code(c *codec.Codec) {
-	if codec.Unsigned(c, &f.version); f.version != formatVersion {
+	if codec.Unsigned(c, &f.version); !f.isReadable() {
 		return
 	}
 	f.watchedUntil.Code(c)
@@ -67,6 +71,10 @@ func (f *frame) Code(c *codec.Codec) {
 		codec.Unsigned(c, &s.periodNumber)
 		codec.Unsigned(c, &s.end)
 		c.Bytes(&s.data, math.MaxInt32)
+	}
+	if f.version >= 2 {
+		codec.Unsigned(c, &f.repairMark.Value)
+		codec.Unsigned(c, &f.repairMark.MountID)
 	}
 }
 
@@ -88,7 +96,7 @@ func decodeFrames(data []byte) (all frame, size int, _ error) {
 		}
 		var next frame
 		if !isSizeValid || binary.LittleEndian.Uint32(rest[8:]) != crc32.Checksum(rest[frameHeaderSize:end], checksumTable) ||
-			codec.Decode(rest[frameHeaderSize:end], &next) != nil || next.version != formatVersion {
+			codec.Decode(rest[frameHeaderSize:end], &next) != nil || !next.isReadable() {
 			return frame{}, 0, fmt.Errorf("the frame at offset %d is damaged, or of a later format than version %d", size, formatVersion)
 		}
 		all.fileHeader, all.segments, size = next.fileHeader, append(all.segments, next.segments...), size+end
@@ -107,7 +115,7 @@ type journalFile struct {
 
 // write stores header and segments, whose size is liveSize. The file has the first savedCount of them.
 func (f *journalFile) write(header *fileHeader, segments []segment, savedCount, liveSize int) error {
-	isUnchanged := savedCount == len(segments) && header.isWatching == f.header.isWatching && slices.Equal(header.periods, f.header.periods)
+	isUnchanged := savedCount == len(segments) && header.isWatching == f.header.isWatching && header.repairMark == f.header.repairMark && slices.Equal(header.periods, f.header.periods)
 	if f.size > 0 && isUnchanged && (header.watchedUntil == f.header.watchedUntil || header.isWatching && time.Since(f.writeTime) < idleWriteInterval) {
 		return nil
 	}
@@ -178,5 +186,10 @@ func (j *Journal) Open(options Options) error {
 	}
 	j.periods, j.periodNumber, j.segments, j.savedCount = slices.Clone(stored.periods), stored.periodNumber, stored.segments, len(stored.segments)
 	j.watchState = watchState{watchedUntil: stored.watchedUntil, generation: options.Watch.GetGeneration(), hasGap: true}
-	return j.Save() // it removes a file that is damaged
+	if err := j.readRepairMark(); err != nil {
+		j.Discard(err)
+	} else if options.Store.Tree.HasRepairBetween(stored.repairMark, j.repairMark) {
+		j.Discard(errors.New("e2fsck or xfs_repair has checked the file system, and their changes set no ctime"))
+	}
+	return j.Save() // it removes a file that is damaged or discarded
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/storage/treecopy"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -16,7 +17,7 @@ func makeFile() (data []byte, firstSize int, changes *treecopy.Changes) {
 	changes = &treecopy.Changes{Unexplained: []protocol.FileID{{Inode: 5, Generation: 6}}}
 	changes.AddName(protocol.FileID{Inode: 1, Generation: 2}, "name\xff")
 	changes.AddAllocation(protocol.FileID{Inode: 3, Generation: 4}, treecopy.Range{Offset: 1 << 20, End: treecopy.EndOfFile})
-	header := fileHeader{protocol.Timestamp{Seconds: 7, Nanoseconds: 8}, true, 9, []period{{9, Baseline{10, 11, 12, 13}, true}}}
+	header := fileHeader{protocol.Timestamp{Seconds: 7, Nanoseconds: 8}, true, 9, []period{{9, Baseline{10, 11, 12, 13}, true}}, tree.RepairMark{Value: 15}}
 	data = encodeFrame(&frame{formatVersion, header, nil})
 	header.periods = []period{{9, Baseline{10, 11, 12, 14}, true}}
 	return append(data, encodeFrame(&frame{formatVersion, header, []segment{{periodNumber: 9, end: 14, data: encodeChanges(changes)}}})...), len(data), changes
@@ -30,7 +31,7 @@ func TestFileOfVersion1IsRead(t *testing.T) {
 	stored, size, err := decodeFrames(data)
 	require.NoError(t, err)
 	require.Len(t, data, size)
-	require.Equal(t, fileHeader{protocol.Timestamp{Seconds: 7, Nanoseconds: 8}, true, 9, []period{{9, Baseline{10, 11, 12, 14}, true}}}, stored.fileHeader)
+	require.Equal(t, fileHeader{protocol.Timestamp{Seconds: 7, Nanoseconds: 8}, true, 9, []period{{9, Baseline{10, 11, 12, 14}, true}}, tree.RepairMark{}}, stored.fileHeader)
 	actual, err := DecodeSegments([][]byte{stored.segments[0].data})
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)

@@ -20,6 +20,7 @@ import (
 
 	"nelmark.example/nelfs/internal/storage/backing"
 	"nelmark.example/nelfs/internal/storage/record"
+	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/storage/treecopy"
 	"nelmark.example/nelfs/internal/storage/treewatch"
 	"nelmark.example/nelfs/internal/storage/wal"
@@ -97,6 +98,8 @@ type Journal struct {
 	epochNonce   uint64   // of the log that the positions of new changes refer to
 	saved, peer  Baseline // the latest that each replica has stored, or it has no file
 	watchState
+	repairMark     tree.RepairMark
+	repairMarkTime time.Time // when it was read
 }
 
 // IsEnabled reports whether Open has been called.
@@ -294,7 +297,7 @@ func (j *Journal) save(isRunning bool) error {
 	j.encodeRecent()
 	j.mu.Lock()
 	j.advanceStartLocked()
-	header := fileHeader{watchedUntil: j.watchedUntil, isWatching: isRunning && !j.hasGap && !j.isCopying}
+	header := fileHeader{watchedUntil: j.watchedUntil, isWatching: isRunning && !j.hasGap && !j.isCopying, repairMark: j.repairMark}
 	for _, p := range j.periods {
 		// Until EndCopy, a crash may lose the file IDs and the data of the copy.
 		if p.isEstablished && (!j.isCopying || p.number != j.periodNumber) {

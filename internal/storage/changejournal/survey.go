@@ -105,7 +105,25 @@ func (j *Journal) ExplainCrash(files map[protocol.FileID][]treecopy.Range) {
 func (j *Journal) Survey(ctx context.Context) error { return j.survey(ctx, true) }
 
 // SurveyInBackground is Survey beside a possible copy. It keeps a gap short: a survey cannot tell the server's own changes from others.
-func (j *Journal) SurveyInBackground(ctx context.Context) error { return j.survey(ctx, false) }
+func (j *Journal) SurveyInBackground(ctx context.Context) error {
+	j.mu.Lock()
+	isMarkOld := j.IsEnabled() && time.Since(j.repairMarkTime) > minSurveyInterval
+	if j.mu.Unlock(); isMarkOld { // an online check or a write can change it too
+		_ = j.readRepairMark() // an old one costs at most a scan
+	}
+	return j.survey(ctx, false)
+}
+
+func (j *Journal) readRepairMark() error {
+	mark, err := j.options.Store.Tree.ReadRepairMark()
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if j.repairMarkTime = time.Now(); err != nil {
+		return fmt.Errorf("find out whether the file system has been repaired: %w", err)
+	}
+	j.repairMark = mark
+	return nil
+}
 
 func (j *Journal) survey(ctx context.Context, isForCatchUp bool) error {
 	if !j.IsEnabled() {

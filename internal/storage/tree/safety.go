@@ -38,9 +38,11 @@ const (
 
 // xfsGeometry is struct xfs_fsop_geom_v1 of fs/xfs/libxfs/xfs_fs.h.
 type xfsGeometry struct {
-	_                  [3]uint32
+	blockSize, _       uint32
+	groupBlockCount    uint32
 	groupCount         uint32
-	_                  [3]uint64
+	_, sectorSize      uint32
+	_                  [2]uint64
 	realtimeBlockCount uint64
 	_                  [11]uint32
 	flags              uint32
