@@ -45,7 +45,7 @@ var logBugs = []injectedBug{
 	{"commit record of version 1 is ignored", "r.checkCommitRecord(options, contents.end)", "nil"},
 	{"payload checksum is ignored", "computeChecksum(h.Identity, payload) == h.PayloadChecksum", "true"},
 	{"pins are ignored", "start := l.getOldestPinLocked(l.batchStart)", "start := l.batchStart"},
-	{"snapshot is ahead of the log", "err := l.Flush(math.MaxUint64)", "err := l.Flush(0 * math.MaxUint64)"},
+	{"snapshot is ahead of the log", "err := l.Flush(snapshotEnd)", "err := l.Flush(0 * snapshotEnd)"},
 	{"ring is reused before the checkpoint", "\t\tl.mutex.Unlock()\n\t\terr := l.persistSnapshot", "\t\tl.head = start\n\t\tl.mutex.Unlock()\n\t\terr := l.persistSnapshot"},
 }
 

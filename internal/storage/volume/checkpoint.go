@@ -47,39 +47,52 @@ func (v *Volume) getAliasIndexPath() string {
 	return filepath.Join(v.options.StateDirectory, backing.AliasIndexName)
 }
 
-// takeSnapshot returns the content of a checkpoint, beside running calls. It syncs the tree last, so that
-// the tree has every change that the snapshot reflects or the log is about to drop.
-func (v *Volume) takeSnapshot() ([]byte, error) {
+// checkpointer makes the volume's part of one checkpoint at a time.
+type checkpointer struct {
+	*Volume
+	// From takeSnapshot to syncTree:
+	aliases  tree.AliasState
+	indexErr error
+}
+
+// takeSnapshot returns the content of a checkpoint, beside running calls.
+func (v *checkpointer) takeSnapshot() (data []byte, err error) {
 	// The index is never needed: without it, the checkpoint has the aliases.
-	indexErr := v.tree.Aliases.CreateIndex(v.getAliasIndexPath(), v.options.MaxAliasChanges)
-	data, aliases, err := v.encodeSnapshot()
-	if err != nil {
+	v.indexErr = v.tree.Aliases.CreateIndex(v.getAliasIndexPath(), v.options.MaxAliasChanges)
+	if data, v.aliases, err = v.encodeSnapshot(); err != nil {
 		return nil, err
 	}
 	// The snapshot may have their marks and replies. The log flushes them before it stores that.
 	if err := v.records.AppendPendingOutcome(math.MaxUint64); err != nil {
 		return nil, err
 	}
+	return data, nil
+}
+
+// syncTree follows takeSnapshot, so that the tree has every change that the snapshot reflects or the log is about to drop.
+func (v *checkpointer) syncTree() error {
+	aliases, indexErr := v.aliases, v.indexErr
+	v.aliases = tree.AliasState{}
 	// After the snapshot, so that the journal has each change that a recovery from it skips.
 	if err := v.journal.Save(); err != nil {
-		return nil, err
+		return err
 	}
 	if err := v.store.SyncTree(); err != nil {
-		return nil, err
+		return err
 	}
 	if aliases.HasIndex && len(aliases.Changes) > v.options.MaxAliasChanges {
 		if err := v.log.Flush(math.MaxUint64); err != nil {
-			return nil, err
+			return err
 		}
 		indexErr = v.tree.Aliases.MoveToIndex(aliases)
 		if err := v.lifecycle.RunFailpoint("aliases-indexed"); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	if indexErr != nil {
 		v.options.Logger.Warn("cannot write the index of file IDs, so they stay in memory; free space on the disk", "error", indexErr)
 	}
-	return data, nil
+	return nil
 }
 
 func (v *Volume) encodeSnapshot() (data []byte, aliases tree.AliasState, err error) {

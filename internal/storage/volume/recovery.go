@@ -79,7 +79,8 @@ func (v *Volume) startEpochAfterRedo(r *recovery.Redo) {
 // replayLog gives a primary's records to r, and returns a standby's.
 func (v *Volume) replayLog(r *recovery.Redo) (batches []recovery.ReceivedBatch, err error) {
 	options := v.options.getLogOptions()
-	options.Snapshot = v.takeSnapshot
+	c := &checkpointer{Volume: v}
+	options.Snapshot, options.SyncState = c.takeSnapshot, c.syncTree
 	options.OnReleaseWait = v.records.RequestRound
 	options.Mirror, options.MirrorEarly = v.shipBatch, v.shipEarly
 	options.OnFailure = func(err error) { _ = v.lifecycle.Fail(err) }

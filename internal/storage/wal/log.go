@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math"
 	"sync"
 	"sync/atomic"
 
@@ -37,6 +36,9 @@ type Options struct {
 	// was replayed, or whose reservation was released, before the call began.
 	// It must not wait for a goroutine that is blocked in Reserve.
 	Snapshot func() ([]byte, error)
+	// SyncState, if set, follows each Snapshot, and makes durable what the caller keeps outside the
+	// snapshot. The checkpoint does not wait for the records that are appended meanwhile.
+	SyncState func() error
 	// OnReleaseWait, if set, runs when Reserve or Pause begins to wait for the release
 	// of reservations. It runs under the log's mutex: it must be brief, and must not use the log.
 	OnReleaseWait func()
@@ -183,7 +185,9 @@ func (l *Log) makeRoomLocked() {
 	helpsWaiter := (unpinnedSize > 0 || l.needsMigration) && len(l.waiters) > 0 && l.pauseCount == 0
 	if l.err == nil && !l.checkpointing && !l.closed && (unpinnedSize >= l.files.ringSize/2 || helpsWaiter) {
 		l.checkpointing = true
-		go func() { _ = l.runCheckpoint() }() // a failure is sticky and goes to OnFailure
+		// Ending the current batch takes a round trip to the mirror, during which the ring fills.
+		endsBatch := l.getOldestPinLocked(l.batchStart)-l.head < l.files.ringSize/4
+		go func() { _ = l.runCheckpoint(endsBatch) }() // a failure is sticky and goes to OnFailure
 	}
 }
 
@@ -247,7 +251,7 @@ func (l *Log) Checkpoint() error {
 	l.mutex.Lock()
 	l.acquireCheckpointingLocked()
 	l.mutex.Unlock()
-	return l.runCheckpoint()
+	return l.runCheckpoint(true)
 }
 
 func (l *Log) acquireCheckpointingLocked() {
@@ -257,12 +261,15 @@ func (l *Log) acquireCheckpointingLocked() {
 	l.checkpointing = true
 }
 
-// runCheckpoint requires checkpointing, and releases it.
-func (l *Log) runCheckpoint() error {
+// runCheckpoint requires checkpointing, and releases it. Replay starts at a batch
+// boundary, so the log keeps the current batch unless endsBatch is true.
+func (l *Log) runCheckpoint(endsBatch bool) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	// Replay starts at a batch boundary, so the current batch is ended first.
-	if l.flushAllLocked() == nil {
+	if endsBatch {
+		_ = l.flushAllLocked() // a failure is in l.err
+	}
+	if l.err == nil {
 		start := l.getOldestPinLocked(l.batchStart)
 		l.mutex.Unlock()
 		err := l.persistSnapshot(start)
@@ -286,8 +293,15 @@ func (l *Log) persistSnapshot(start Position) error {
 	if err != nil {
 		return err
 	}
+	l.mutex.Lock()
+	snapshotEnd := l.getEndLocked()
+	if l.mutex.Unlock(); l.options.SyncState != nil {
+		if err := l.options.SyncState(); err != nil {
+			return err
+		}
+	}
 	// The snapshot may reflect records that are not durable yet.
-	if err := l.Flush(math.MaxUint64); err != nil {
+	if err := l.Flush(snapshotEnd); err != nil {
 		return err
 	}
 	l.sequence++
