@@ -3,6 +3,7 @@ package backing
 import (
 	"fmt"
 	"path/filepath"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -28,8 +29,9 @@ type Marker struct {
 	Path string
 	File *tree.File
 
-	mu       spin.Mutex // orders the system calls
-	position wal.Position
+	requested atomic.Uint64 // the highest position that Advance has got
+	mu        spin.Mutex    // orders the system calls
+	stored    atomic.Uint64 // written under mu, after the system call
 }
 
 // OpenMarker opens or creates the Marker in stateDirectory.
@@ -49,15 +51,25 @@ func (m *Marker) Read(logEnd wal.Position) (wal.Position, error) {
 	return uint64(max(int64(logEnd+distance)-markerModulus/2, 0)), err
 }
 
-// Advance records that every outcome up to position has been executed.
+// Advance records that every outcome up to position has been executed. Concurrent calls share a system call.
 func (m *Marker) Advance(position wal.Position) error {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if position < m.position {
+	for requested := m.requested.Load(); requested < position && !m.requested.CompareAndSwap(requested, position); {
+		requested = m.requested.Load()
+	}
+	if position < m.stored.Load() {
 		return nil
 	}
-	m.position = position
-	return m.File.SetTimes(record.TimeOmitted, protocol.Timestamp{Seconds: int64(position % markerModulus)})
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if position < m.stored.Load() {
+		return nil
+	}
+	position = m.requested.Load()
+	err := m.File.SetTimes(record.TimeOmitted, protocol.Timestamp{Seconds: int64(position % markerModulus)})
+	if err == nil {
+		m.stored.Store(position)
+	}
+	return err
 }
 
 // Close closes the marker's file.

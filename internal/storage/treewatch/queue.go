@@ -36,6 +36,8 @@ type eventQueue struct {
 	device uint64
 	// isDraining is set from before an event leaves the kernel until it has been handled.
 	isDraining, isClosed atomic.Bool
+	// drainCount grows, under mu, before a drain reads its first event.
+	drainCount atomic.Uint64
 
 	mu                spin.Mutex
 	watches           []*Watch
@@ -107,15 +109,17 @@ func (q *eventQueue) waitForEvent(timeout time.Duration) bool {
 
 // drain returns once every event that was queued before it has had its effect.
 func (q *eventQueue) drain() {
-	hasEvents := q.waitForEvent(0)
+	drainCount, hasEvents := q.drainCount.Load(), q.waitForEvent(0)
 	if !hasEvents && !q.isDraining.Load() {
 		return
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if !hasEvents { // The running drain has ended. Starting another would make the next callers wait in turn.
+	// The running drain has ended, or a whole later one. Starting another would make the next callers wait in turn.
+	if !hasEvents || q.drainCount.Load() != drainCount {
 		return
 	}
+	q.drainCount.Add(1)
 	q.isDraining.Store(true)
 	defer q.isDraining.Store(false)
 	q.readEventsLocked()

@@ -5,14 +5,13 @@ import (
 	"log/slog"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"nelmark.example/nelfs/internal/storage/changejournal"
 	"nelmark.example/nelfs/internal/storage/readdir"
 	"nelmark.example/nelfs/internal/storage/recordlog"
 	"nelmark.example/nelfs/internal/storage/treewatch"
 	"nelmark.example/nelfs/internal/storage/visibility"
 	"nelmark.example/nelfs/internal/storage/wal"
+	"nelmark.example/nelfs/internal/sys/bootclock"
 )
 
 // DefaultLease is how long a session outlives its client's last frame.
@@ -75,7 +74,7 @@ func (o *Options) setDefaults() {
 		o.OnRecoveryStep = func() {}
 	}
 	if o.Clock == nil {
-		o.Clock = readBootClock
+		o.Clock = bootclock.ReadUptime // unlike Go's monotonic clock, it advances while the machine is suspended
 	}
 }
 
@@ -85,13 +84,6 @@ func (o *Options) getSessionLease() time.Duration {
 		return o.Lease
 	}
 	return cmp.Or(o.GetLease(), o.Lease)
-}
-
-// readBootClock, unlike Go's monotonic clock, advances while the machine is suspended.
-func readBootClock() time.Duration {
-	var now unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &now) // fails only for an invalid clock
-	return time.Duration(now.Nano())
 }
 
 func (o *Options) getLogOptions() wal.Options {
