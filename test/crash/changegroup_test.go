@@ -30,7 +30,7 @@ func makeGroupScript(directory string, file machine.File) []*protocol.Request {
 	}
 	return []*protocol.Request{
 		newMkdir(directory + "/d"), file.NewAppend([]byte("first")), newRequest(protocol.OpCreate, "d/a", ""), newRequest(protocol.OpRename, "d/a", "d/b"),
-		newRequest(protocol.OpCreate, "d/a", ""), file.NewAppend([]byte("second")), newRequest(protocol.OpRename, "d/a", "d/b"),
+		newRequest(protocol.OpCreate, "d/a", ""), file.NewAppend([]byte("second")), file.NewAppend([]byte("third")), newRequest(protocol.OpRename, "d/a", "d/b"),
 		newRequest(protocol.OpLink, "d/b", "c"), newRequest(protocol.OpUnlink, "d/b", ""), newRequest(protocol.OpRemoveDirectory, "d", ""), newMkdir(directory + "/d"),
 	}
 }

@@ -28,6 +28,7 @@ import (
 var networkDelay = flag.Duration("network-delay", 1500*time.Microsecond, "the round trip between replicas, and of TestPublish's clients")
 
 const (
+	standbyNode    = "server1"
 	frameSize      = 128 << 10
 	frameWriteSize = 64 << 10
 )
@@ -221,6 +222,9 @@ func TestMirroredMutationRate(t *testing.T) {
 	logOffset := len(h.ReadLog(serverNode))
 	fleet, err := loadgen.NewFleet(newWorkingSet(), convertSessions(sessions))
 	require.NoError(t, err)
+	standbyTime := h.readCPUTime(h.GetPID(standbyNode))
 	h.measureLoad(fmt.Sprint(len(sessions), " callers"), fleet, h.startClosedLoop(fleet, loadgen.Mix{}, 1))
+	completedCount, _ := fleet.GetCounts()
+	t.Log("CPU per call: standby", histogram.Round((h.readCPUTime(h.GetPID(standbyNode))-standbyTime)/time.Duration(completedCount)))
 	h.requireEqualReplicas(logOffset)
 }

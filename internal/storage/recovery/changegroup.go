@@ -16,7 +16,8 @@ import (
 // consecutive changes that do not conflict in parallel, and then advances the marker past all. See journal/publish.md.
 //
 // Invariant, as on a primary: the changes beyond the marker that the tree has, whole or in part, do not conflict. So
-// recovery finds the names and files of each as before it or as after it.
+// recovery finds the names and files of each as before it or as after it. Writes to one file are the exception: recovery
+// repeats all of them in order, whatever the file has. A group runs them in that order, so a shared log does not end it.
 
 const (
 	maxGroupWorkerCount = 8
@@ -25,15 +26,22 @@ const (
 	maxGroupDataSize    = 4 << 20
 )
 
-// changeGroup is consecutive changes that give the same tree in any order. Its zero value is empty.
+// changeGroup is consecutive changes, in chains that give the same tree in any order. Its zero value is empty.
 type changeGroup struct {
-	changes  []loggedChange
-	dataSize int
+	changes     []groupedChange
+	chainStarts []int          // indexes in changes
+	lastWrites  map[uint64]int // by inode number: the index of a file's latest write
+	dataSize    int
 	// isExclusive has the changes' keys. One that is false is a directory whose entries they change.
 	isExclusive map[conflictKey]bool
 
 	markerPosition wal.Position // of the last change, in the standby's log
 	endPosition    wal.Position // of the latest record, in the primary's log
+}
+
+type groupedChange struct {
+	loggedChange
+	nextIndex int // of the next write to its file, or zero
 }
 
 // conflictKey is a name in a directory, or without a name an inode. It has no generation, so the reuse of an inode number conflicts too.
@@ -90,9 +98,22 @@ func visitKeys(change *loggedChange, visit func(key conflictKey, isExclusive boo
 	}
 }
 
-// accepts reports whether g has room for change, and no change that conflicts with it.
+func (c *loggedChange) isWrite() bool { return c.intent != nil && c.intent.Op == protocol.OpWrite }
+
+// findPriorWrite returns the index of the latest write in g to the file that change writes.
+func (g *changeGroup) findPriorWrite(change *loggedChange) (index int, isFound bool) {
+	if change.isWrite() {
+		index, isFound = g.lastWrites[change.intent.File.Inode]
+	}
+	return index, isFound
+}
+
+// accepts reports whether g has room for change, and no change that conflicts with it other than writes to its file.
 func (g *changeGroup) accepts(change *loggedChange) bool {
 	isAccepted := len(g.changes) < maxGroupChangeCount && g.dataSize < maxGroupDataSize
+	if _, isFound := g.findPriorWrite(change); isFound {
+		return isAccepted
+	}
 	visitKeys(change, func(key conflictKey, isExclusive bool) {
 		if isHeldExclusively, isHeld := g.isExclusive[key]; isHeld && (isExclusive || isHeldExclusively) {
 			isAccepted = false
@@ -104,10 +125,18 @@ func (g *changeGroup) accepts(change *loggedChange) bool {
 // addChange adds change, which is at position in the standby's log.
 func (g *changeGroup) addChange(change loggedChange, position wal.Position) {
 	if g.isExclusive == nil {
-		g.isExclusive = map[conflictKey]bool{}
+		g.isExclusive, g.lastWrites = map[conflictKey]bool{}, map[uint64]int{}
+	}
+	if priorIndex, isFound := g.findPriorWrite(&change); isFound {
+		g.changes[priorIndex].nextIndex = len(g.changes)
+	} else {
+		g.chainStarts = append(g.chainStarts, len(g.changes))
+	}
+	if change.isWrite() {
+		g.lastWrites[change.intent.File.Inode] = len(g.changes)
 	}
 	visitKeys(&change, func(key conflictKey, isExclusive bool) { g.isExclusive[key] = g.isExclusive[key] || isExclusive })
-	if g.changes, g.markerPosition = append(g.changes, change), position; change.intent != nil {
+	if g.changes, g.markerPosition = append(g.changes, groupedChange{loggedChange: change}), position; change.intent != nil {
 		g.dataSize += len(change.intent.Data)
 	}
 }
@@ -115,7 +144,19 @@ func (g *changeGroup) addChange(change loggedChange, position wal.Position) {
 func (g *changeGroup) clear() {
 	clear(g.changes)
 	clear(g.isExclusive)
-	g.changes, g.dataSize = g.changes[:0], 0
+	clear(g.lastWrites)
+	g.changes, g.chainStarts, g.dataSize = g.changes[:0], g.chainStarts[:0], 0
+}
+
+// runChain calls apply for the change at index and its successors, until it fails.
+func (g *changeGroup) runChain(index int, apply func(loggedChange) error) error {
+	for {
+		change := &g.changes[index]
+		if err := apply(change.loggedChange); err != nil || change.nextIndex == 0 {
+			return err
+		}
+		index = change.nextIndex
+	}
 }
 
 // runInParallel calls apply for the changes, also on the calling goroutine, and returns one of its errors.
@@ -125,14 +166,14 @@ func (g *changeGroup) runInParallel(apply func(loggedChange) error) error {
 	runWorker := func(worker int) {
 		for errs[worker] == nil {
 			index := int(startedCount.Add(1)) - 1
-			if index >= len(g.changes) {
+			if index >= len(g.chainStarts) {
 				return
 			}
-			errs[worker] = apply(g.changes[index])
+			errs[worker] = g.runChain(g.chainStarts[index], apply)
 		}
 	}
 	var workers sync.WaitGroup
-	for worker := 1; worker < min(len(g.changes), maxGroupWorkerCount); worker++ {
+	for worker := 1; worker < min(len(g.chainStarts), maxGroupWorkerCount); worker++ {
 		workers.Go(func() { runWorker(worker) })
 	}
 	runWorker(0)

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -51,7 +52,7 @@ func TestGroupHasOnlyChangesThatCommute(t *testing.T) {
 		"an orphan and another file":      {free, write(6), true},
 		"one name":                        {unlink, create(name(1, "a"), file(5)), false},
 		"the source of a rename":          {rename(5, name(1, "a"), name(1, "b"), 0), create(name(1, "a"), file(6)), false},
-		"one file":                        {write(5), write(5), false},
+		"one file":                        {write(5), setAttributes(5, protocol.ChangeSize), false},
 		"a new directory and its entry":   {create(name(2, "d"), file(1)), create(name(1, "a"), file(5)), false},
 		"a directory's mode and an entry": {setAttributes(1, protocol.ChangeMode), unlink, false},
 		"a directory's last entry":        {unlink, rmdir, false},
@@ -69,4 +70,25 @@ func TestGroupHasOnlyChangesThatCommute(t *testing.T) {
 			require.Equal(t, test.isGrouped, mayRunInParallel(&changes[0]) && mayRunInParallel(&changes[1]) && group.accepts(&changes[1]), description)
 		}
 	}
+}
+
+func TestGroupRunsTheWritesToOneFileInOrder(t *testing.T) {
+	const fileCount, writeCount = 3, 50
+	var group changeGroup
+	var expectedOffsets []uint64
+	for offset := range uint64(writeCount) {
+		expectedOffsets = append(expectedOffsets, offset)
+		for inode := range uint64(fileCount) {
+			change := makeChange(record.Intent{Op: protocol.OpWrite, File: protocol.FileID{Inode: inode, Generation: 1}, Offset: offset, Length: 1}, protocol.FileID{})
+			require.True(t, group.accepts(&change))
+			group.addChange(change, 1)
+		}
+	}
+	var offsets [fileCount][]uint64
+	require.NoError(t, group.runInParallel(func(change loggedChange) error {
+		runtime.Gosched()
+		offsets[change.intent.File.Inode] = append(offsets[change.intent.File.Inode], change.intent.Offset)
+		return nil
+	}))
+	require.Equal(t, [...][]uint64{expectedOffsets, expectedOffsets, expectedOffsets}, offsets)
 }

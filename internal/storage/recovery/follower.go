@@ -170,25 +170,6 @@ func (f *Follower) restoreSurvivedContents() error {
 	return f.replica.restoreContents(contents)
 }
 
-// ReceivedBatch is a part of the primary's log, and its position in the standby's.
-type ReceivedBatch struct {
-	*record.ShippedBatch
-	Position wal.Position
-}
-
-// visitRecords gives each record a position of its own inside the batch's.
-func (b ReceivedBatch) visitRecords(visit func(ownPosition, primaryPosition wal.Position, next *record.Record) error) error {
-	position := b.Position
-	return b.ForEachRecord(func(primaryPosition wal.Position, data []byte) error {
-		next, err := record.Decode(primaryPosition, data)
-		if err != nil {
-			return err
-		}
-		position++
-		return visit(position, primaryPosition, next)
-	})
-}
-
 // ApplyBatches applies the records of one or more batches, which are appended to the standby's log. It flushes that log if a change needs it.
 func (f *Follower) ApplyBatches(batches []ReceivedBatch) (err error) {
 	for _, batch := range batches {

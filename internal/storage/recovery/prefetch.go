@@ -2,13 +2,13 @@ package recovery
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/tree"
-	"nelmark.example/nelfs/internal/storage/wal"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -29,24 +29,34 @@ func NewPrefetcher(t *tree.Tree) *Prefetcher {
 	return &Prefetcher{tree: t, tokens: make(chan struct{}, maxPrefetchCount), directories: directoryNames{tree: t}}
 }
 
-// Start prefetches for the intents of batch. wait returns once that has ended, and has closed its descriptors.
-func (p *Prefetcher) Start(batch *record.ShippedBatch) (wait func()) {
-	var group sync.WaitGroup
-	// The Follower reports an invalid record, and any error that a prefetch meets.
-	_ = batch.ForEachRecord(func(position wal.Position, data []byte) error {
-		next, err := record.Decode(position, data)
-		if err == nil && next.Intent != nil {
-			group.Go(func() {
-				p.tokens <- struct{}{}
-				defer func() { <-p.tokens }()
-				for _, entry := range listEntries(next.Intent) {
-					p.prefetchEntry(entry)
-				}
-			})
+// Start prefetches for the intents of batch, after its DecodeRecords. wait returns once that has ended, and has closed its descriptors.
+func (p *Prefetcher) Start(batch *ReceivedBatch) (wait func()) {
+	var entries [][3]record.EntryName
+	for _, next := range batch.records {
+		if next.Intent != nil {
+			entries = append(entries, listEntries(next.Intent))
 		}
-		return err
-	})
-	return group.Wait
+	}
+	var workers sync.WaitGroup
+	var takenCount atomic.Int64
+	// Each worker starts the next, so few start while the caches are warm. The Follower reports any error that one meets.
+	var runWorker func()
+	runWorker = func() {
+		p.tokens <- struct{}{}
+		defer func() { <-p.tokens }()
+		if takenCount.Load()+1 < int64(len(entries)) {
+			workers.Go(runWorker)
+		}
+		for count := takenCount.Add(1); count <= int64(len(entries)); count = takenCount.Add(1) {
+			for _, entry := range entries[count-1] {
+				p.prefetchEntry(entry)
+			}
+		}
+	}
+	if len(entries) > 0 {
+		workers.Go(runWorker)
+	}
+	return workers.Wait
 }
 
 // Prefetch reads what a recovery with r's records needs. It precedes that recovery.

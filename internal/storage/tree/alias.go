@@ -188,6 +188,10 @@ func (t *Aliases) TranslateListing(listing []protocol.DirectoryEntry) {
 
 // Assign gives a new file its ID: the logged one or, if that is zero, one that no other file has.
 func (t *Aliases) Assign(file *File, logged protocol.FileID) {
+	// Reading the index under the exclusive lock would stop every other lookup.
+	for _, key := range (&Alias{cmp.Or(logged, file.KernelID), file.KernelID}).getKeys() {
+		t.find(key)
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	file.ID = cmp.Or(logged, file.KernelID)

@@ -162,11 +162,13 @@ func (s *Standby) Receive(ctx context.Context, batch *record.ShippedBatch, flush
 		s.backlog.Release(cost)
 		return v.lifecycle.Fail(err)
 	}
-	position, waitForPrefetch := reservation.Append(data), s.prefetcher.Start(batch)
+	received := recovery.ReceivedBatch{ShippedBatch: batch, Position: reservation.Append(data)}
+	received.DecodeRecords()
+	waitForPrefetch := s.prefetcher.Start(&received)
 	if flushes {
-		err = v.records.Flush(position)
+		err = v.records.Flush(received.Position)
 	}
-	s.queue <- queuedBatch{recovery.ReceivedBatch{ShippedBatch: batch, Position: position}, reservation, cost, waitForPrefetch}
+	s.queue <- queuedBatch{received, reservation, cost, waitForPrefetch}
 	return err
 }
 
