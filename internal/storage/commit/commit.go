@@ -54,9 +54,9 @@ type Committer struct {
 	Stages      *largewrite.Directory
 	LargeWrites *largewrite.Manager
 
-	Clock         backing.FileClock
-	EpochNonce    uint64        // of the running epoch
-	ReplayTimeout time.Duration // how long the awaited replays keep their space
+	ReadClock     func() (protocol.Timestamp, error) // a backing.FileClock
+	EpochNonce    uint64                             // of the running epoch
+	ReplayTimeout time.Duration                      // how long the awaited replays keep their space
 
 	creationSlots creationSlots
 	unsettledSize atomic.Int64 // the sum of getUnsettledSize over the running mutations
@@ -192,7 +192,9 @@ func (c *Committer) completeIntent(p *plan) (err error) {
 		in.Time.Nanoseconds %= 1e9
 		return nil
 	}
-	in.Time, err = c.Clock.Read()
+	if in.Time, err = c.ReadClock(); err == nil && in.Entry.Name != "" {
+		in.SetDirectoryTime(c.View.Stamps.ReserveStamp(in.Time, in.Entry.Parent, in.Source.Parent))
+	}
 	return err
 }
 

@@ -122,8 +122,8 @@ func (e *liveExecution) LinkTemporary() error {
 }
 
 func (e *liveExecution) StampDirectory(directory *tree.File) (protocol.Timestamp, error) {
-	modifyTime, err := e.committer.View.Stamps.StampDirectory(directory, e.Time, e.committer.Clock.Read)
-	e.isReordered = e.isReordered || modifyTime != e.Time
+	modifyTime, err := e.committer.View.Stamps.StampDirectory(directory, e.GetDirectoryTime(), e.committer.ReadClock)
+	e.isReordered = e.isReordered || modifyTime != e.GetDirectoryTime()
 	return modifyTime, err
 }
 

@@ -198,7 +198,11 @@ func (p *plan) lock(file *tree.File, bindings ...*binding) error {
 		if !deferral.MayShareFlush(p.call.Request) {
 			flushErr = c.View.FlushWrites(p.call, locked.ID, p.call.Session.ID)
 		}
-		if err := cmp.Or(flushErr, c.View.Stat(locked)); err != nil {
+		stat := c.View.Stat
+		if !slices.Contains(p.locks, lockorder.MakeInodeLock(locked.ID, keylock.Exclusive)) {
+			stat = (*tree.File).Stat // no reply shows a parent, and its stamp has a mutex that all its changes take
+		}
+		if err := cmp.Or(flushErr, stat(locked)); err != nil {
 			return err
 		}
 	}

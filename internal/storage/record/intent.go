@@ -1,6 +1,8 @@
 package record
 
 import (
+	"cmp"
+
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/state/session"
@@ -26,7 +28,9 @@ type Intent struct {
 	Op          protocol.Op
 	Credentials protocol.Credentials
 	Time        protocol.Timestamp // the mtime that it sets
-	Durability  Durability
+	// DirectoryTime, if not zero, replaces Time for the directory of a creation. It is stored as PriorModifyTime, which no creation has.
+	DirectoryTime protocol.Timestamp
+	Durability    Durability
 	// ChangeNumber, if not zero, is that of the mark that the intent leaves on file.
 	ChangeNumber uint64
 
@@ -60,6 +64,18 @@ type Intent struct {
 // IsCreation reports whether the intent makes a new inode.
 func (i *Intent) IsCreation() bool {
 	return i.Op == protocol.OpCreate || i.Op == protocol.OpMakeNode || i.Op == protocol.OpCreateTemporary
+}
+
+// GetDirectoryTime returns the mtime that the intent gives its directories.
+func (i *Intent) GetDirectoryTime() protocol.Timestamp { return cmp.Or(i.DirectoryTime, i.Time) }
+
+// SetDirectoryTime sets the result of GetDirectoryTime, for an intent that changes entries. A new file keeps Time.
+func (i *Intent) SetDirectoryTime(modifyTime protocol.Timestamp) {
+	if !i.IsCreation() {
+		i.Time = modifyTime
+	} else if modifyTime != i.Time {
+		i.DirectoryTime = modifyTime
+	}
 }
 
 // SetsMark reports whether the session may defer its next changes to File.
@@ -105,7 +121,11 @@ func (i *Intent) Code(c *codec.Codec) {
 	} else if c.IsDecoding() {
 		i.OmitPayload(isUnlogged)
 	}
-	i.PriorModifyTime.Code(c)
+	if i.IsCreation() {
+		i.DirectoryTime.Code(c)
+	} else {
+		i.PriorModifyTime.Code(c)
+	}
 	i.Entry.Code(c)
 	i.Source.Code(c)
 	i.File.Code(c)

@@ -134,7 +134,9 @@ func (e *redoExecution) restoreProtection() error {
 }
 
 // StampDirectory leaves the tree alone: directoryTimes sets all mtimes at the end.
-func (e *redoExecution) StampDirectory(*tree.File) (protocol.Timestamp, error) { return e.Time, nil }
+func (e *redoExecution) StampDirectory(*tree.File) (protocol.Timestamp, error) {
+	return e.GetDirectoryTime(), nil
+}
 
 func (e *redoExecution) StatFile(file *tree.File) error {
 	err := file.Stat()

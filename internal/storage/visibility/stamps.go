@@ -16,7 +16,8 @@ import (
 // A directory's mtime is the time of the intent that last changed it, so that a
 // redo gives the same one. Changes to one directory run concurrently, and each
 // must advance it. One that runs after a later intent takes the next nanosecond
-// instead, and flushes its outcome to record that.
+// instead, and flushes its outcome to record that. Before Linux 6.13 the clock of
+// files advances only once a tick, so an intent reserves a later time than its predecessors'.
 
 // AddNanosecond returns the timestamp that follows t.
 func AddNanosecond(t protocol.Timestamp) protocol.Timestamp {
@@ -30,6 +31,8 @@ type DirectoryStamps [4096]stampShard
 type stampShard struct {
 	mu     spin.Mutex // held for one system call
 	latest protocol.Timestamp
+	// reserved is the latest result of ReserveStamp or StampDirectory, in nanoseconds since 1970.
+	reserved atomic.Int64
 	// From a change's system call to its stamp, a directory has the kernel's mtime,
 	// which no call may see. changing has the mtime that is reported instead.
 	changing                 map[protocol.FileID]changingDirectory
@@ -50,7 +53,34 @@ type hiddenChange struct {
 }
 
 func (o *DirectoryStamps) getShard(directory *tree.File) *stampShard {
-	return &o[directory.ID.Inode*0x9e3779b97f4a7c15>>52]
+	return o.getShardByID(directory.ID)
+}
+
+func (o *DirectoryStamps) getShardByID(directory protocol.FileID) *stampShard {
+	return &o[directory.Inode*0x9e3779b97f4a7c15>>52]
+}
+
+// ReserveStamp returns the time for an intent that changes directories, which may be zero: now, or the nanosecond after a later reservation.
+func (o *DirectoryStamps) ReserveStamp(now protocol.Timestamp, directories ...protocol.FileID) protocol.Timestamp {
+	for _, directory := range directories {
+		if directory != (protocol.FileID{}) {
+			now = o.getShardByID(directory).reserveTime(now, 1)
+		}
+	}
+	return now
+}
+
+// reserveTime returns the earliest time from minimum on that follows the latest reservation by gap nanoseconds, and reserves it.
+func (shard *stampShard) reserveTime(minimum protocol.Timestamp, gap int64) protocol.Timestamp {
+	for {
+		reserved, next := shard.reserved.Load(), time.Unix(minimum.Seconds, int64(minimum.Nanoseconds))
+		if following := time.Unix(0, reserved+gap); following.After(next) && following.Sub(next) < time.Second { // otherwise the clock was set back
+			next = following
+		}
+		if shard.reserved.CompareAndSwap(reserved, next.UnixNano()) {
+			return protocol.Timestamp{Seconds: next.Unix(), Nanoseconds: uint32(next.Nanosecond())}
+		}
+	}
 }
 
 // BeginChange hides the kernel's mtime of directory until EndChange. It must precede a live call's system call.
@@ -162,15 +192,19 @@ func (o *DirectoryStamps) StampDirectory(directory *tree.File, modifyTime protoc
 	shard.mu.Lock()
 	defer shard.mu.Unlock()
 	if shard.latest.Compare(modifyTime) >= 0 {
-		now, err := readClock()
-		if err != nil {
-			return modifyTime, err
+		now := modifyTime
+		if shard.latest.Seconds > now.Seconds+1 { // the intent may have waited that long
+			var err error
+			if now, err = readClock(); err != nil {
+				return modifyTime, err
+			}
 		}
 		if shard.latest.Seconds <= now.Seconds+1 { // otherwise the clock was set back
 			modifyTime = AddNanosecond(shard.latest)
 		}
 	}
 	shard.latest = modifyTime
+	shard.reserveTime(modifyTime, 0)
 	err := directory.SetTimes(record.TimeOmitted, modifyTime)
 	if errors.Is(err, unix.EPERM) { // an append-only directory keeps the kernel's time, so that is logged
 		err = directory.Stat()

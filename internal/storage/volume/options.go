@@ -12,6 +12,7 @@ import (
 	"nelmark.example/nelfs/internal/storage/visibility"
 	"nelmark.example/nelfs/internal/storage/wal"
 	"nelmark.example/nelfs/internal/sys/bootclock"
+	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
 // DefaultLease is how long a session outlives its client's last frame.
@@ -44,6 +45,7 @@ type Options struct {
 
 	// The remaining fields are for tests.
 	Clock              func() time.Duration
+	ReadFileClock      func() (protocol.Timestamp, error)
 	MaxSessionsPerHost int
 	MaxAliasChanges    int
 	MaxJournalSize     int

@@ -22,6 +22,7 @@ import (
 	"nelmark.example/nelfs/internal/storage/recovery"
 	"nelmark.example/nelfs/internal/storage/resolve"
 	"nelmark.example/nelfs/internal/storage/visibility"
+	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
 // newVolume makes the parts that a replica has in every role. load opens their files.
@@ -80,6 +81,13 @@ func (v *Volume) connectParts() {
 		Store: v.store, Keys: v.keys, View: v.view, Resolver: v.resolver, Listings: v.listings, Recaller: v.coherence,
 		Log: v.log, Records: v.records, Marks: v.state.Marks, Link: v.link,
 		Executor: v.executor, Stages: v.stages, LargeWrites: v.largeWrites,
-		Clock: v.clock, EpochNonce: v.state.History.GetEpochNonce(), ReplayTimeout: v.options.ReplayTimeout,
+		ReadClock: v.readFileClock, EpochNonce: v.state.History.GetEpochNonce(), ReplayTimeout: v.options.ReplayTimeout,
 	}
+}
+
+func (v *Volume) readFileClock() (protocol.Timestamp, error) {
+	if v.options.ReadFileClock != nil {
+		return v.options.ReadFileClock()
+	}
+	return v.clock.Read()
 }
