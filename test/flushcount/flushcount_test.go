@@ -64,6 +64,7 @@ func TestEveryChangeButAnExtensionIsFlushed(t *testing.T) {
 	}{
 		{callOnNewFile("extended", "os.write(f, b'one'); os.write(f, b'two'); os.write(f, b'three')"), 2},
 		{callOnNewFile("overwritten", "os.write(f, b'one'); os.pwrite(f, b'1', 0); os.pwrite(f, b'2', 1); os.pwrite(f, b'3', 2)"), 4},
+		{callOnNewFile("synced", "os.write(f, b'one'); os.pwrite(f, b'1', 0); os.fsync(f)"), 2},
 		{callOnNewFile("truncated", "os.ftruncate(f, 30); os.ftruncate(f, 20); os.ftruncate(f, 10)"), 4},
 		{callOnNewFile("changed", "os.fchmod(f, 0o600); os.fchown(f, 1, 1); os.utime(f, (5, 6)); os.setxattr(f, 'user.key', b'1')"), 5},
 		{"mkdir $OUT/directory", 1},

@@ -191,5 +191,5 @@ func (v *View) SyncFile(call *fscall.Call, file protocol.FileID) error {
 	if err := v.WaitForReplay(call, file); err != nil {
 		return err
 	}
-	return v.FlushWrites(call, file, 0)
+	return v.flushForReader(call, file)
 }
