@@ -125,15 +125,15 @@ func (v *Volume) makeShippedBatch(batch wal.Batch) *record.ShippedBatch {
 	return &record.ShippedBatch{Batch: batch, ConfirmedPosition: v.log.GetDurablePosition()}
 }
 
-// waitForStandbyTree waits until the standby's tree has every change so far, before the reply to a mutation or its
+// waitForStandbyTree waits until the standby's tree has every change up to position, before the reply to a mutation or its
 // retransmission. A backup can freeze the standby's file system at any time, and copies its tree without its log.
 // Unless the mutation isDeferred, both logs already have what recovery needs of it. The caller holds no lock.
-func (v *Volume) waitForStandbyTree(isDeferred bool) error {
+func (v *Volume) waitForStandbyTree(position wal.Position, isDeferred bool) error {
 	mirror := v.link.Mirror.Load()
 	if mirror == nil {
 		return nil
 	}
-	ship, position := v.log.ShipEarly, v.records.GetLastPosition()
+	ship := v.log.ShipEarly
 	if isDeferred || !(*mirror).AcceptsEarlyParts() {
 		ship = v.records.Flush
 	}

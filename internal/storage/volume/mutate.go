@@ -1,12 +1,14 @@
 package volume
 
 import (
+	"cmp"
 	"errors"
 
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/state/session"
 	"nelmark.example/nelfs/internal/storage/fscall"
+	"nelmark.example/nelfs/internal/storage/wal"
 	"nelmark.example/nelfs/internal/sys/membuffer"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -26,6 +28,7 @@ func (v *Volume) Mutate(call *fscall.Call) error {
 	defer changes.ReleaseRefreshRecords()
 	defer changes.EndResize() // after a failure
 	isAnswered, isDuplicate := false, true
+	var lastPosition wal.Position // at the unlock; a later one would cost another round trip to the standby
 	result, err := v.executeInSlot(call, func() (session.Result, error) {
 		isDuplicate = false
 		// After the unlock, and before a retransmission can get the result.
@@ -39,7 +42,7 @@ func (v *Volume) Mutate(call *fscall.Call) error {
 		v.link.WaitForCopy(call)
 		noted := v.coherence.MakeChangeSet(call)
 		return v.committer.Execute(call, &noted, func(result session.Result) {
-			isAnswered, changes = true, noted
+			isAnswered, changes, lastPosition = true, noted, v.records.GetLastPosition()
 			v.setResult(call, result, false)
 		})
 	})
@@ -47,7 +50,7 @@ func (v *Volume) Mutate(call *fscall.Call) error {
 		v.monitor.duplicateCount.Add(1)
 	}
 	if err == nil && request.Op != protocol.OpLock && result.Errno == 0 && !result.IsLate {
-		err = v.waitForStandbyTree(result.Deferral != nil)
+		err = v.waitForStandbyTree(cmp.Or(lastPosition, v.records.GetLastPosition()), result.Deferral != nil)
 	}
 	if err == nil && !isAnswered {
 		v.setResult(call, result, true)
