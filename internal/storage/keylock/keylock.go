@@ -1,7 +1,7 @@
 // Package keylock locks the names and inodes of a volume.
 //
 // Lock order: ascending by Class, then Inode, then Name. Builds with the race detector assert it.
-// Conflicting requests are granted first come, first served.
+// Conflicting requests are granted first come, first served, except that all waiting readers enter with the first.
 package keylock
 
 import (
@@ -71,6 +71,27 @@ type waiter struct {
 type state struct {
 	held, waiting modeCounts
 	waiters       []waiter
+}
+
+// grant ends the wait of next, which the caller removes from waiters.
+func (s *state) grant(next waiter) {
+	s.waiting[next.mode]--
+	s.held[next.mode]++
+	close(next.granted)
+}
+
+// grantReaders lets the waiting readers pass the writers between them. Each handover between a reader and a writer takes a
+// wake-up, so opens that alternate with appends would otherwise double the time of a shared log (journal/publish.md).
+func (s *state) grantReaders() {
+	if s.waiting[Read] == 0 {
+		return
+	}
+	s.waiters = slices.DeleteFunc(s.waiters, func(next waiter) bool {
+		if next.mode == Read {
+			s.grant(next)
+		}
+		return next.mode == Read
+	})
 }
 
 type shard struct {
@@ -162,9 +183,9 @@ func (t *Table) Unlock(requests ...Request) {
 		for len(state.waiters) > 0 && !state.held.conflictsWith(state.waiters[0].mode) {
 			next := state.waiters[0]
 			state.waiters = state.waiters[1:]
-			state.waiting[next.mode]--
-			state.held[next.mode]++
-			close(next.granted)
+			if state.grant(next); next.mode == Read {
+				state.grantReaders()
+			}
 		}
 		if state.held == (modeCounts{}) {
 			delete(shard.states, request.Key)

@@ -59,6 +59,21 @@ func TestReadersDoNotOvertakeWaitingWriter(t *testing.T) {
 	})
 }
 
+func TestWaitingReadersEnterTogether(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table := new(Table)
+		table.Lock(Request{testKey, Exclusive})
+		firstReader, writer, secondReader := startLock(table, Read), startLock(table, Exclusive), startLock(table, Read)
+		table.Unlock(Request{testKey, Exclusive})
+		lateReader := startLock(table, Read)
+		require.Equal(t, []bool{true, false, true, false}, []bool{firstReader(), writer(), secondReader(), lateReader()})
+		table.Unlock(Request{testKey, Read}, Request{testKey, Read})
+		require.Equal(t, []bool{true, false}, []bool{writer(), lateReader()})
+		table.Unlock(Request{testKey, Exclusive})
+		require.True(t, lateReader())
+	})
+}
+
 // synctest fails the test on a deadlock.
 func TestLockAllExcludesWithoutDeadlockOrLeak(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
