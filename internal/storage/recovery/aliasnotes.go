@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -21,6 +22,8 @@ const noteFormat = "%x-%x=%x-%x"
 // the tree and the marker; and a hard link, so that it needs no inode.
 type aliasNotes struct {
 	directory string
+
+	mu sync.Mutex // never held across a system call, for which a standby's workers would queue
 	// The next note links to anchor, which is firstAnchor or, once that has too many links, a note.
 	anchor, firstAnchor string
 	kernelIDs           map[protocol.FileID]protocol.FileID
@@ -47,17 +50,24 @@ func (n *aliasNotes) getPath(id, kernelID protocol.FileID) string {
 	return filepath.Join(n.directory, fmt.Sprintf(noteFormat, id.Inode, id.Generation, kernelID.Inode, kernelID.Generation))
 }
 
+// add replaces any note of alias.ID. Concurrent calls have different IDs.
 func (n *aliasNotes) add(alias tree.Alias) error {
-	if earlier, ok := n.kernelIDs[alias.ID]; ok && earlier != alias.KernelID {
+	if earlier, ok := n.findKernelID(alias.ID); ok && earlier != alias.KernelID {
 		if err := n.remove([]tree.Alias{{ID: alias.ID, KernelID: earlier}}); err != nil {
 			return err
 		}
 	}
+	n.mu.Lock()
 	n.kernelIDs[alias.ID] = alias.KernelID
-	path := n.getPath(alias.ID, alias.KernelID)
-	err := os.Link(n.anchor, path)
-	if errors.Is(err, unix.EMLINK) {
-		n.anchor, err = path, os.WriteFile(path, nil, 0o600)
+	anchor, path := n.anchor, n.getPath(alias.ID, alias.KernelID)
+	n.mu.Unlock()
+	err := os.Link(anchor, path)
+	if errors.Is(err, unix.EMLINK) || errors.Is(err, fs.ErrNotExist) { // the anchor may have been removed meanwhile
+		if err = os.WriteFile(path, nil, 0o600); err == nil {
+			n.mu.Lock()
+			n.anchor = path
+			n.mu.Unlock()
+		}
 	}
 	if errors.Is(err, fs.ErrExist) {
 		return nil
@@ -65,7 +75,16 @@ func (n *aliasNotes) add(alias tree.Alias) error {
 	return err
 }
 
+func (n *aliasNotes) findKernelID(id protocol.FileID) (_ protocol.FileID, isFound bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	kernelID, isFound := n.kernelIDs[id]
+	return kernelID, isFound
+}
+
 func (n *aliasNotes) list() (aliases []tree.Alias) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
 	for id, kernelID := range n.kernelIDs {
 		aliases = append(aliases, tree.Alias{ID: id, KernelID: kernelID})
 	}
@@ -75,11 +94,19 @@ func (n *aliasNotes) list() (aliases []tree.Alias) {
 // remove skips an alias that has no note.
 func (n *aliasNotes) remove(aliases []tree.Alias) (err error) {
 	for _, alias := range aliases {
-		if path := n.getPath(alias.ID, alias.KernelID); n.kernelIDs[alias.ID] == alias.KernelID {
+		path := n.getPath(alias.ID, alias.KernelID)
+		n.mu.Lock()
+		isNoted := n.kernelIDs[alias.ID] == alias.KernelID
+		if isNoted {
 			if delete(n.kernelIDs, alias.ID); path == n.anchor {
 				n.anchor = n.firstAnchor
 			}
-			err = errors.Join(err, os.Remove(path))
+		}
+		if n.mu.Unlock(); !isNoted {
+			continue
+		}
+		if removeErr := os.Remove(path); !errors.Is(removeErr, fs.ErrNotExist) { // an earlier follower may have removed it
+			err = errors.Join(err, removeErr)
 		}
 	}
 	return err

@@ -20,7 +20,7 @@ import (
 // repeats all of them in order, whatever the file has. A group runs them in that order, so a shared log does not end it.
 
 const (
-	maxGroupWorkerCount = 8
+	maxGroupWorkerCount = 16
 	// A group needs fewer inodes and blocks than a primary keeps free for a redo, so it does not depend on those that it frees.
 	maxGroupChangeCount = 256
 	maxGroupDataSize    = 4 << 20

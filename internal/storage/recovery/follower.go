@@ -66,7 +66,7 @@ type Follower struct {
 	ApplyErr error
 	// noted has the aliases with a note, by the number of snapshots since.
 	noted   [3][]tree.Alias
-	notesMu sync.Mutex  // guards noted and notes among the changes of a group
+	notedMu sync.Mutex  // guards noted among the changes of a group
 	group   changeGroup // empty between calls
 	// onApplied, unless it is nil, gets the position in the primary's log up to which the tree has the records.
 	onApplied func(wal.Position)
@@ -104,13 +104,13 @@ func (f *Follower) Start(onApplied func(wal.Position), onChange ChangeVisitor) (
 // RestoreDirectoryTimes gives the directories the mtimes of the applied changes.
 func (f *Follower) RestoreDirectoryTimes() error { return f.directoryTimes.restore(f.replica) }
 
-// PrepareSnapshot sets the directories' mtimes, and removes the notes that both checkpoints have.
-func (f *Follower) PrepareSnapshot() (*FollowerState, error) {
+// PrepareSnapshot sets the directories' mtimes. removeNotes removes the notes that both checkpoints have, and may run beside other uses of f.
+func (f *Follower) PrepareSnapshot() (_ *FollowerState, removeNotes func() error, _ error) {
 	if f.ApplyErr != nil {
-		return nil, f.ApplyErr
+		return nil, nil, f.ApplyErr
 	}
 	if err := f.directoryTimes.restore(f.replica); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	state := f.FollowerState
 	state.unfinished, state.stamps = nil, nil
@@ -124,9 +124,9 @@ func (f *Follower) PrepareSnapshot() (*FollowerState, error) {
 			}
 		}
 	}
-	obsolete := f.noted[2]
+	notes, obsolete := f.notes, f.noted[2]
 	f.directoryTimes, f.noted = kept, [3][]tree.Alias{nil, f.noted[0], f.noted[1]}
-	return &state, f.notes.remove(obsolete)
+	return &state, func() error { return notes.remove(obsolete) }, nil
 }
 
 // Recover applies the batches in the standby's own log.
@@ -351,9 +351,9 @@ func (f *Follower) repeatIntent(change loggedChange) error {
 	if err != nil || logged == (tree.Alias{}) {
 		return err
 	}
-	f.notesMu.Lock()
-	defer f.notesMu.Unlock()
+	f.notedMu.Lock()
 	f.noted[0] = append(f.noted[0], own)
+	f.notedMu.Unlock()
 	return replica.RetryWithoutQuotas(func() error { return f.notes.add(own) })
 }
 

@@ -217,7 +217,8 @@ func (r *Redo) restoreAliases(change loggedChange) {
 			aliases.Remove(change.intent.RemovedDirectory)
 		}
 		if logged := change.end.Effects.NewFile; logged != (tree.Alias{}) {
-			aliases.Bind(tree.Alias{ID: logged.ID, KernelID: cmp.Or(r.notes.kernelIDs[logged.ID], logged.KernelID)})
+			noted, _ := r.notes.findKernelID(logged.ID)
+			aliases.Bind(tree.Alias{ID: logged.ID, KernelID: cmp.Or(noted, logged.KernelID)})
 		}
 	}
 }
@@ -251,7 +252,7 @@ func (r *Redo) repeatSuccess(change loggedChange) (tree.Alias, error) {
 
 func (r *Redo) listUnfinished() []loggedChange {
 	return slices.SortedFunc(maps.Values(r.unfinished), func(a, b loggedChange) int {
-		return cmp.Or(a.intent.Time.Compare(b.intent.Time), cmp.Compare(a.position, b.position), cmp.Compare(a.id.Session, b.id.Session), cmp.Compare(a.id.Slot, b.id.Slot))
+		return cmp.Or(a.intent.GetDirectoryTime().Compare(b.intent.GetDirectoryTime()), cmp.Compare(a.position, b.position), cmp.Compare(a.id.Session, b.id.Session), cmp.Compare(a.id.Slot, b.id.Slot))
 	})
 }
 

@@ -51,8 +51,9 @@ func (v *Volume) getAliasIndexPath() string {
 type checkpointer struct {
 	*Volume
 	// From takeSnapshot to syncTree:
-	aliases  tree.AliasState
-	indexErr error
+	aliases     tree.AliasState
+	indexErr    error
+	removeNotes func() error // nil on a primary
 }
 
 // takeSnapshot returns the content of a checkpoint, beside running calls.
@@ -71,8 +72,12 @@ func (v *checkpointer) takeSnapshot() (data []byte, err error) {
 
 // syncTree follows takeSnapshot, so that the tree has every change that the snapshot reflects or the log is about to drop.
 func (v *checkpointer) syncTree() error {
-	aliases, indexErr := v.aliases, v.indexErr
-	v.aliases = tree.AliasState{}
+	aliases, indexErr, removeNotes := v.aliases, v.indexErr, v.removeNotes
+	if *v = (checkpointer{Volume: v.Volume}); removeNotes != nil { // without roleMu, which the applier needs
+		if err := removeNotes(); err != nil {
+			return err
+		}
+	}
 	// After the snapshot, so that the journal has each change that a recovery from it skips.
 	if err := v.journal.Save(); err != nil {
 		return err
@@ -95,14 +100,14 @@ func (v *checkpointer) syncTree() error {
 	return nil
 }
 
-func (v *Volume) encodeSnapshot() (data []byte, aliases tree.AliasState, err error) {
+func (v *checkpointer) encodeSnapshot() (data []byte, aliases tree.AliasState, err error) {
 	v.roleMu.Lock()
 	defer v.roleMu.Unlock()
 	state := snapshot{version: record.FormatVersion, SharedState: v.state.GetSharedState(), replicaID: v.replicaID, aliases: v.tree.Aliases.GetState()}
 	if err := v.lifecycle.Err(); err != nil && v.follower != nil { // a change may be half applied
 		return nil, aliases, err
 	} else if v.follower != nil {
-		if state.follower, err = v.follower.PrepareSnapshot(); err != nil {
+		if state.follower, v.removeNotes, err = v.follower.PrepareSnapshot(); err != nil {
 			return nil, aliases, err
 		}
 	}
