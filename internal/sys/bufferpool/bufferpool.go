@@ -6,12 +6,51 @@ import (
 	"math/bits"
 	"sync"
 	"sync/atomic"
+	"weak"
 )
 
 const minSizeBits = 12
 
+// minSharedSizeBits gives the size from which all CPUs share one list. A sync.Pool hides one buffer of each size
+// in each P, so that a single user who moves between CPUs would touch new memory on each.
+const minSharedSizeBits = 18
+
 // pools has, at each index, the buffers of 1<<index bytes, until a garbage collection.
-var pools [bits.UintSize]sync.Pool
+var pools [bits.UintSize]pool
+
+type pool struct {
+	small sync.Pool
+
+	mu    sync.Mutex
+	large []weak.Pointer[Buffer]
+}
+
+// takeBuffer returns nil if the pool at index is empty.
+func takeBuffer(index int) (b *Buffer) {
+	p := &pools[index]
+	if index < minSharedSizeBits {
+		b, _ = p.small.Get().(*Buffer)
+		return b
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for ; b == nil && len(p.large) > 0; p.large = p.large[:len(p.large)-1] {
+		b = p.large[len(p.large)-1].Value()
+	}
+	return b
+}
+
+func putBuffer(b *Buffer) {
+	index := getPoolIndex(cap(b.Data))
+	p := &pools[index]
+	if index < minSharedSizeBits {
+		p.small.Put(b)
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.large = append(p.large, weak.Make(b))
+}
 
 // Buffer is reused once each Get and Retain has had its Release. One that is never released is collected.
 type Buffer struct {
@@ -24,8 +63,8 @@ func getPoolIndex(size int) int { return max(bits.Len(uint(max(size, 1)-1)), min
 // Get returns a Buffer with room for at least size bytes.
 func Get(size int) *Buffer {
 	index := getPoolIndex(size)
-	b, isPooled := pools[index].Get().(*Buffer)
-	if !isPooled {
+	b := takeBuffer(index)
+	if b == nil {
 		b = &Buffer{Data: make([]byte, 0, 1<<index)}
 	}
 	b.referenceCount.Store(1)
@@ -47,7 +86,7 @@ func (b *Buffer) Release() {
 	switch count := b.referenceCount.Add(-1); {
 	case count == 0:
 		b.Data = b.Data[:0]
-		pools[getPoolIndex(cap(b.Data))].Put(b)
+		putBuffer(b)
 	case count < 0:
 		panic("bufferpool: Release of a Buffer without a user")
 	}

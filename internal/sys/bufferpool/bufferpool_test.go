@@ -1,7 +1,10 @@
 package bufferpool
 
 import (
+	"runtime"
+	"runtime/debug"
 	"testing"
+	"weak"
 
 	"github.com/stretchr/testify/require"
 )
@@ -18,4 +21,22 @@ func TestBufferIsReusedOnlyAfterItsLastRelease(t *testing.T) {
 		shared.Release()
 		require.Empty(t, Get(size).Data)
 	}
+}
+
+func TestLargeBufferIsReusedUntilACollection(t *testing.T) {
+	const size = 4 << 20
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	released := make(chan weak.Pointer[Buffer])
+	go func() {
+		b := Get(size)
+		b.Release()
+		released <- weak.Make(b)
+	}()
+	pooled := <-released
+	reused := Get(size)
+	require.True(t, reused == pooled.Value(), "Get has allocated a second buffer")
+	reused.Release()
+	runtime.GC()
+	require.Nil(t, pooled.Value())
+	require.Equal(t, size, cap(Get(size).Data))
 }
