@@ -36,6 +36,7 @@ const (
 // startReplicas returns a cluster without mounts whose volume 0 has its primary on serverNode, and sessionCount sessions of that volume.
 func startReplicas(t *testing.T, replicaCount, sessionCount int) (*harness, []*client.Client) {
 	options := testcluster.Options{Replicas: replicaCount, Clients: testcluster.NoClients, ServerProxy: replicaCount > 1 && *networkDelay > 0, ServerDelay: *networkDelay}
+	options.ImageSize = selectSize[int64](0, 1<<40) // as in the farm
 	h := &harness{Cluster: startCluster(t, options), t: t}
 	if *pprofAddress != "" {
 		h.StopNode(serverNode)

@@ -41,9 +41,9 @@ type Mirror interface {
 	// Ship is called for one batch at a time, and must retain it. wait returns once the standby has
 	// flushed it, or can no longer be promoted; an error stops the volume.
 	Ship(batch *record.ShippedBatch) (wait func() error)
-	// AcceptsEarlyParts reports whether ShipEarly may be called. Once it is true, it stays so.
+	// AcceptsEarlyParts reports whether the standby applies what ShipEarly sends without waiting for Ship. Once it is true, it stays so.
 	AcceptsEarlyParts() bool
-	// ShipEarly sends the next records of a batch whose flush has not begun. Ship later gets the rest of that batch.
+	// ShipEarly sends the next records of a batch. Ship later gets the rest of that batch.
 	ShipEarly(part *record.ShippedBatch)
 	// ShipPayload keeps the payload's Data. It blocks while the standby is far behind.
 	ShipPayload(payload Payload)

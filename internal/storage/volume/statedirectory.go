@@ -109,6 +109,13 @@ func createState(options Options, isStandby bool, finish func(*Volume) error) er
 
 // createLog borrows from the orphans' reserve on a full disk: a deleted log can need more blocks than it has freed.
 func createLog(options Options) error {
+	if options.LogSize == 0 {
+		var status unix.Statfs_t
+		if err := unix.Statfs(options.StateDirectory, &status); err != nil {
+			return fmt.Errorf("statfs of state directory %q: %w", options.StateDirectory, err)
+		}
+		options.LogSize = wal.SelectRingSize(status.Bavail * uint64(status.Frsize))
+	}
 	create := func() error { return wal.Create(options.getLogOptions()) }
 	err := create()
 	if !errors.Is(err, unix.ENOSPC) {

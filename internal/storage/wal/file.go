@@ -17,6 +17,9 @@ import (
 const (
 	defaultRingSize = 64 << 20
 	minimumRingSize = 8 * blockSize
+	// A large ring takes a burst of writes that outruns the checkpoints (journal/publish.md). Each start reads all of it.
+	largeRingSize         = 256 << 20
+	minLargeRingFreeSpace = 512 << 30
 
 	LogFileName = "log"
 )
@@ -102,16 +105,30 @@ func (f *files) close() (err error) {
 	return err
 }
 
+// SelectRingSize returns the Options.Size for a file system with freeSize bytes available.
+func SelectRingSize(freeSize uint64) int64 {
+	if freeSize >= minLargeRingFreeSpace {
+		return largeRingSize
+	}
+	return defaultRingSize
+}
+
+// getCheckpointInterval returns how many bytes a checkpoint must free to start without a waiter.
+func (f *files) getCheckpointInterval() uint64 { return min(f.ringSize, defaultRingSize) / 2 }
+
 // getCheckpointFileSize returns the preallocated size of a checkpoint file. A
 // larger snapshot extends the file, and so needs free space.
 func (f *files) getCheckpointFileSize() uint64 {
-	return roundUpToBlock(f.ringSize / 2)
+	return roundUpToBlock(f.getCheckpointInterval())
 }
 
-// writeBatch seals frame and makes it durable at position start.
-func (f *files) writeBatch(frame []byte, start Position) error {
-	size := getBatchSize(len(frame))
-	sealFrame(frame, batchMagic, header{Identity: f.identity, Start: start, End: start + size})
+// writeBatch makes the concatenation of payloads durable, as the batch at position start.
+func (f *files) writeBatch(payloads [][]byte, start Position) error {
+	h := header{Identity: f.identity, Start: start}
+	h.describePayload(payloads...)
+	size := getBatchSize(headerSize + int(h.Length))
+	h.End = start + size
+	frame := append([][]byte{h.encode(batchMagic)}, payloads...)
 	id := writeID{start, f.opening, uint32(size / blockSize)}
 	if bufferSize := int(min(2*size, f.getMaxWriteSize()+blockSize)); bufferSize > len(f.writeBuffer) {
 		f.writeBuffer = allocateAligned(bufferSize)
@@ -131,8 +148,10 @@ func (f *files) writeBatch(frame []byte, start Position) error {
 	}
 }
 
-// getMaxWriteSize bounds writeBuffer, apart from a parity block. It is 4 MiB for the default ring.
-func (f *files) getMaxWriteSize() uint64 { return max(roundUpToBlock(f.ringSize/16), 4*blockSize) }
+// getMaxWriteSize bounds writeBuffer, apart from a parity block. It is at most 4 MiB.
+func (f *files) getMaxWriteSize() uint64 {
+	return max(roundUpToBlock(min(f.ringSize, defaultRingSize)/16), 4*blockSize)
+}
 
 // writeEndMarker requires that everything below position is durable.
 func (f *files) writeEndMarker(position Position) error {

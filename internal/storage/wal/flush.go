@@ -90,12 +90,11 @@ func (l *Log) runFlushLocked() {
 	if l.err != nil {
 		return
 	}
-	batch, start, unshipped := l.batch, l.batchStart, l.getUnshippedLocked()
+	batch, start := l.batch, l.batchStart
 	flush.end, flush.startTime = l.getEndLocked(), metrics.ReadClock()
-	l.flushing, l.batchStart, l.batch, l.buffer, l.shippedSize = true, flush.end, nil, nil, 0
+	l.flushing, l.batchStart, l.batch = true, flush.end, openBatch{}
 	l.mutex.Unlock()
-	waitForMirror, err := l.writeBatch(batch, start, unshipped)
-	unshipped.Release()
+	waitForMirror, err := l.writeBatch(&batch, start, flush.end)
 	l.mutex.Lock()
 	l.flushing = false
 	if l.changed.Broadcast(); err == nil && waitForMirror != nil {
@@ -122,15 +121,16 @@ func (l *Log) getFlushAgeLocked() time.Duration {
 	return metrics.ReadClock() - l.flushes[0].startTime
 }
 
-// getUnshippedLocked returns the records of batch that MirrorEarly has not got. It requires that batch is not empty.
-func (l *Log) getUnshippedLocked() Batch {
-	offset := headerSize + l.shippedSize
-	return Batch{Start: l.batchStart + uint64(offset), End: l.getEndLocked(), Payload: l.batch[offset:], buffer: l.buffer}
-}
-
-func (l *Log) writeBatch(batch []byte, start Position, unshipped Batch) (waitForMirror func() error, _ error) {
+// writeBatch also releases batch, which lasts from position start to end.
+func (l *Log) writeBatch(batch *openBatch, start, end Position) (waitForMirror func() error, _ error) {
+	defer batch.release()
 	if l.options.Mirror != nil {
-		waitForMirror = l.options.Mirror(unshipped)
+		parts := batch.takeUnshipped(start)
+		l.shipParts(parts[:len(parts)-1])
+		last := parts[len(parts)-1]
+		last.End = end
+		waitForMirror = l.options.Mirror(last)
+		last.Release()
 	}
-	return waitForMirror, l.files.writeBatch(batch, start)
+	return waitForMirror, l.files.writeBatch(batch.listPayloads(), start)
 }

@@ -93,20 +93,29 @@ func computeChecksum(identity uint64, data []byte) uint32 {
 	return crc32.Update(getChecksumSeed(identity), castagnoli, data)
 }
 
-// sealFrame completes frame, which is room for a header followed by the payload.
-func sealFrame(frame []byte, magic string, h header) {
+// describePayload sets the fields for the concatenation of parts.
+func (h *header) describePayload(parts ...[]byte) {
+	h.Length, h.PayloadChecksum = 0, getChecksumSeed(h.Identity)
+	for _, part := range parts {
+		h.Length, h.PayloadChecksum = h.Length+uint64(len(part)), crc32.Update(h.PayloadChecksum, castagnoli, part)
+	}
+}
+
+// encode follows describePayload.
+func (h header) encode(magic string) []byte {
 	h.Magic, h.Version = [4]byte([]byte(magic)), formatVersion
-	h.Length = uint64(len(frame) - headerSize)
-	h.PayloadChecksum = computeChecksum(h.Identity, frame[headerSize:])
-	_, _ = binary.Encode(frame, binary.LittleEndian, &h) // fails only on a short buffer
-	binary.LittleEndian.PutUint32(frame[headerSize-4:], computeChecksum(h.Identity, frame[:headerSize-4]))
+	data := make([]byte, headerSize)
+	_, _ = binary.Encode(data, binary.LittleEndian, &h) // fails only on a short buffer
+	binary.LittleEndian.PutUint32(data[headerSize-4:], computeChecksum(h.Identity, data[:headerSize-4]))
+	return data
 }
 
 // makePaddedFrame returns a sealed frame in whole, aligned blocks.
 func makePaddedFrame(magic string, h header, payload []byte) []byte {
 	frame := allocateAligned(headerSize + len(payload))
 	copy(frame[headerSize:], payload)
-	sealFrame(frame, magic, h)
+	h.describePayload(payload)
+	copy(frame, h.encode(magic))
 	return frame[:cap(frame)]
 }
 

@@ -87,7 +87,7 @@ func FuzzOpen(f *testing.F) {
 		for index, payload := range [][]byte{[]byte("\x01\x00\x00\x00a\x02\x00\x00\x00bc"), make([]byte, blockSize)} { // the second wraps around
 			start := uint64(6+index) * blockSize
 			if !isVersion1 {
-				require.NoError(t, l.writeBatch(append(make([]byte, headerSize), payload...), start))
+				require.NoError(t, l.writeBatch([][]byte{payload}, start))
 				continue
 			}
 			frame := makePaddedFrame(batchMagic, header{Identity: l.identity, Start: start, End: start + uint64(1+index)*blockSize}, payload)
@@ -126,7 +126,7 @@ func FuzzTearAndDamage(f *testing.F) {
 		writeBatch := func(size int, lostSubset uint32) {
 			before, data := slices.Clone(ring), makeFuzzedRecord(size)
 			frame := append(binary.LittleEndian.AppendUint32(make([]byte, headerSize), uint32(size)), data...)
-			require.NoError(t, l.writeBatch(frame, end))
+			require.NoError(t, l.writeBatch([][]byte{frame[headerSize:]}, end))
 			for index := range uint64(32) {
 				if offset := (end + index*sectorSize) % minimumRingSize; lostSubset&(1<<index) != 0 {
 					copy(ring[offset:][:sectorSize], before[offset:])

@@ -2,13 +2,11 @@ package wal
 
 import (
 	"container/list"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
 
-	"nelmark.example/nelfs/internal/sys/bufferpool"
 	"nelmark.example/nelfs/internal/sys/spin"
 	"nelmark.example/nelfs/internal/wire/metrics"
 )
@@ -27,7 +25,7 @@ type Position = uint64
 type Options struct {
 	Directory string
 	// Size is the size of the ring at Create; 0 means 64 MiB. Each checkpoint
-	// file is preallocated to half of it.
+	// file is preallocated to half of it, and at most to 32 MiB.
 	Size int64
 	// OpenFile replaces the package's OpenFile in tests. If it is set, Create
 	// leaves the creation of files to it.
@@ -47,7 +45,8 @@ type Options struct {
 	// wait, which runs after the write and may be nil, has returned, and all earlier batches are
 	// durable. Later batches are written meanwhile. An error is a failed flush.
 	Mirror func(Batch) (wait func() error)
-	// MirrorEarly gets the records that ShipEarly passes on. Calls of it and of Mirror do not overlap.
+	// MirrorEarly, which Mirror requires, gets the records that ShipEarly passes on, and the first
+	// parts of a large batch. Calls of it and of Mirror do not overlap.
 	MirrorEarly func(Batch)
 	// OnFailure, if set, is called once, in a goroutine of its own, when a
 	// write, flush or checkpoint fails.
@@ -76,9 +75,7 @@ type Log struct {
 	// blocks are for the parity block or the end marker.
 	head         Position // Start of the newest durable checkpoint
 	batchStart   Position
-	batch        []byte             // empty, or room for a header and the unwritten records
-	shippedSize  int                // the bytes of records in batch that MirrorEarly has got
-	buffer       *bufferpool.Buffer // of batch, unless that is empty
+	batch        openBatch
 	reservedSize uint64
 	pins         list.List      // of *Reservation, by ascending position
 	waiters      []*Reservation // in order of arrival
@@ -154,7 +151,7 @@ func (l *Log) IsAwaitingRelease() bool {
 }
 
 func (l *Log) getEndLocked() Position {
-	return l.batchStart + getBatchSize(len(l.batch))
+	return l.batchStart + getBatchSize(l.batch.getFrameSize())
 }
 
 func (l *Log) grantLocked(r *Reservation) bool {
@@ -175,7 +172,7 @@ func (l *Log) getOldestPinLocked(limit Position) Position {
 }
 
 // makeRoomLocked admits the waiters that fit. It starts a checkpoint if that
-// would free half of the ring, or anything at all for a waiter. A migration counts as that.
+// would free getCheckpointInterval bytes, or anything at all for a waiter. A migration counts as that.
 func (l *Log) makeRoomLocked() {
 	for len(l.waiters) > 0 && l.grantLocked(l.waiters[0]) {
 		l.waiters[0].ready <- nil
@@ -183,10 +180,10 @@ func (l *Log) makeRoomLocked() {
 	}
 	unpinnedSize := l.getOldestPinLocked(l.getEndLocked()) - l.head
 	helpsWaiter := (unpinnedSize > 0 || l.needsMigration) && len(l.waiters) > 0 && l.pauseCount == 0
-	if l.err == nil && !l.checkpointing && !l.closed && (unpinnedSize >= l.files.ringSize/2 || helpsWaiter) {
+	if l.err == nil && !l.checkpointing && !l.closed && (unpinnedSize >= l.files.getCheckpointInterval() || helpsWaiter) {
 		l.checkpointing = true
 		// Ending the current batch takes a round trip to the mirror, during which the ring fills.
-		endsBatch := l.getOldestPinLocked(l.batchStart)-l.head < l.files.ringSize/4
+		endsBatch := l.getOldestPinLocked(l.batchStart)-l.head < l.files.getCheckpointInterval()/2
 		go func() { _ = l.runCheckpoint(endsBatch) }() // a failure is sticky and goes to OnFailure
 	}
 }
@@ -198,7 +195,7 @@ func (r *Reservation) Append(record []byte) Position { return r.AppendWith(recor
 // AppendWith is Append, and calls onAppend before any later record is appended.
 // onAppend runs under the log's mutex: it must be brief, and must not use the log.
 func (r *Reservation) AppendWith(record []byte, onAppend func(Position)) Position {
-	l := r.log
+	l, prepared := r.log, prepareSegment(record)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if r.recordCount == 0 || len(record) > min(r.byteCount, MaxRecordSize) {
@@ -209,15 +206,7 @@ func (r *Reservation) AppendWith(record []byte, onAppend func(Position)) Positio
 	r.recordCount--
 	l.reservedSize += r.getSize()
 
-	offset := max(len(l.batch), headerSize)
-	if size := offset + lengthSize + len(record); size > cap(l.batch) {
-		grown := bufferpool.Get(size)
-		l.batch = append(grown.Data, l.batch...)
-		l.buffer.Release()
-		l.buffer = grown
-	}
-	l.batch = append(binary.LittleEndian.AppendUint32(l.batch[:offset], uint32(len(record))), record...)
-	position := l.batchStart + uint64(offset)
+	position := l.batchStart + l.batch.addRecord(record, prepared)
 	onAppend(position)
 	return position
 }

@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -387,4 +388,31 @@ func TestConcurrentWritersSurvivePowerLoss(t *testing.T) {
 	}
 	group.Wait()
 	require.NoError(t, log.Close())
+}
+
+func TestCheckpointDoesNotWaitForRecordsAppendedAfterItsSnapshot(t *testing.T) {
+	var log *wal.Log
+	var position wal.Position
+	log = createLog(t, wal.Options{OpenFile: new(memdisk.Disk).OpenFile, Size: smallRingSize, SyncState: func() error {
+		position = mustReserve(t, log, 0, 1).Append(nil)
+		return nil
+	}})
+	require.NoError(t, log.Checkpoint())
+	require.NotZero(t, position)
+	require.Less(t, log.GetDurablePosition(), position)
+}
+
+func TestLargeRingHasSmallCheckpointFiles(t *testing.T) {
+	require.EqualValues(t, 64<<20, wal.SelectRingSize(500<<30))
+	options := wal.Options{Directory: t.TempDir(), Size: wal.SelectRingSize(1 << 40)}
+	log := createLog(t, options)
+	require.NoError(t, log.Flush(mustReserve(t, log, 6, 1).Append([]byte("record"))))
+	require.NoError(t, log.Close())
+	for name, expectedSize := range map[string]int64{"log": 256<<20 + 4096, "checkpoint.0": 32 << 20} {
+		status, err := os.Stat(filepath.Join(options.Directory, name))
+		require.NoError(t, err)
+		require.Equal(t, expectedSize, status.Size(), name)
+	}
+	_, result := mustOpenLog(t, options)
+	require.Equal(t, [][]byte{[]byte("record")}, result.records)
 }

@@ -59,8 +59,8 @@ func (b Batch) GetPrefix(size int) Batch {
 func (l *Log) ShipEarly(position Position) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	mustShip := func() bool { return l.err == nil && len(l.batch) > 0 && !l.hasOpenFlushLocked() }
-	if l.hasShipWaiter || !mustShip() || position < l.getUnshippedLocked().Start {
+	mustShip := func() bool { return l.err == nil && !l.batch.isEmpty() && !l.hasOpenFlushLocked() }
+	if l.hasShipWaiter || !mustShip() || position < l.batchStart+uint64(headerSize+l.batch.shippedSize) {
 		return l.err
 	}
 	for l.hasShipWaiter = true; l.flushing && l.err == nil; { // later callers rely on this one
@@ -69,17 +69,22 @@ func (l *Log) ShipEarly(position Position) error {
 	if l.hasShipWaiter = false; !mustShip() {
 		return l.err
 	}
-	part := l.getUnshippedLocked() // later appends do not change its bytes
-	part.End = part.Start + uint64(len(part.Payload))
-	l.flushing, l.shippedSize = true, l.shippedSize+len(part.Payload)
-	part.Retain() // an append may move the batch
+	parts := l.batch.takeUnshipped(l.batchStart)
+	l.flushing = true
 	l.mutex.Unlock()
-	l.options.MirrorEarly(part)
-	part.Release()
+	l.shipParts(parts)
 	l.mutex.Lock()
 	l.flushing = false
 	l.changed.Broadcast()
 	return l.err
+}
+
+// shipParts passes the results of takeUnshipped to Options.MirrorEarly, and releases them.
+func (l *Log) shipParts(parts []Batch) {
+	for _, part := range parts {
+		l.options.MirrorEarly(part)
+		part.Release()
+	}
 }
 
 // Pause grants no reservation until resume is called, waits for the release of

@@ -2,6 +2,7 @@ package wal_test
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"math"
 	"slices"
@@ -18,6 +19,12 @@ import (
 
 // The callbacks take no lock, so the race detector also checks that they never overlap.
 func TestMirrorGetsEachRecordOnceAndInOrder(t *testing.T) {
+	for _, sizeStep := range []int{5, 400} { // the second gives batches several segments
+		t.Run(fmt.Sprint(sizeStep), func(t *testing.T) { checkMirroredRecords(t, sizeStep) })
+	}
+}
+
+func checkMirroredRecords(t *testing.T, sizeStep int) {
 	var mirrored recovered
 	var end wal.Position
 	addPart := func(whole wal.Batch) {
@@ -31,7 +38,7 @@ func TestMirrorGetsEachRecordOnceAndInOrder(t *testing.T) {
 			}))
 		}
 	}
-	options := wal.Options{Size: 16 << 20, OpenFile: new(memdisk.Disk).OpenFile, MirrorEarly: addPart}
+	options := wal.Options{Size: 48 << 20, OpenFile: new(memdisk.Disk).OpenFile, MirrorEarly: addPart}
 	options.Mirror = func(batch wal.Batch) func() error { addPart(batch); return nil }
 	log := createLog(t, options)
 
@@ -43,8 +50,8 @@ func TestMirrorGetsEachRecordOnceAndInOrder(t *testing.T) {
 	for writer := range 8 {
 		group.Go(func() {
 			for index := range 100 {
-				reservation := mustReserve(t, log, 500, 1)
-				position := reservation.Append(makeRecord(100*writer+index, index*5))
+				reservation := mustReserve(t, log, 100*sizeStep, 1)
+				position := reservation.Append(makeRecord(100*writer+index, index*sizeStep))
 				assert.NoError(t, []func(wal.Position) error{log.ShipEarly, log.ShipEarly, log.Flush}[index%3](position))
 				reservation.Release()
 			}

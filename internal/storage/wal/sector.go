@@ -81,13 +81,19 @@ func (f ringFormat) decodeWriteID(sector []byte, position Position) writeID {
 	return id
 }
 
-// fillSectors moves the start of frame into the data of blocks, and XORs each block into parity. It returns the rest of frame.
-func fillSectors(blocks, parity, frame []byte) []byte {
+// fillSectors moves the start of frame into the data of blocks, and XORs each block into parity. It consumes the parts of frame, and returns the rest.
+func fillSectors(blocks, parity []byte, frame [][]byte) [][]byte {
 	for block := range slices.Chunk(blocks, blockSize) {
 		for sector := range slices.Chunk(block, sectorSize) {
-			count := copy(sector[:sectorDataSize], frame)
-			clear(sector[count:sectorDataSize])
-			frame = frame[count:]
+			data := sector[:sectorDataSize]
+			for len(frame) > 0 && len(frame[0]) <= len(data) {
+				data, frame = data[copy(data, frame[0]):], frame[1:]
+			}
+			if len(frame) > 0 {
+				frame[0] = frame[0][copy(data, frame[0]):]
+			} else {
+				clear(data)
+			}
 		}
 		subtle.XORBytes(parity, parity, block) // sealSectors replaces the trailers
 	}

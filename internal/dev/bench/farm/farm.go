@@ -81,6 +81,7 @@ func newProcess(options Options) (*process, error) {
 	}
 	// With this file, `nelfs cluster down` can also clean up after a process that was killed.
 	settings := localcluster.NewSettings()
+	settings.ImageSize = 1 << 40 // sparse; a volume on a small disk gets a smaller log than a studio's
 	settings.Servers, settings.Clients, settings.Disk = p.ServerCount, p.getReferenceWorker()+1, p.Disk
 	if err := errors.Join(os.Chmod(directory, 0o711), config.Write(localcluster.GetSettingsPath(directory), settings)); err != nil {
 		return nil, err
