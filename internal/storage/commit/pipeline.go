@@ -66,7 +66,7 @@ func (c *Committer) commitIntent(p *plan) (none session.Result, err error) {
 	if end.Mark != nil {
 		end.Mark.IsDurable = mode.isDurableAtUnlock()
 	}
-	c.extendRun(in, end)
+	c.extendRun(p, end)
 	data = codec.Append(make([]byte, 0, record.MaxOutcomeSize), end)
 	if mayDeferOutcome && mode == modeDeferred && in.IsCompletedBy(end.Outcome) && !e.HasSynced {
 		return c.deferOutcome(p, recordlog.PendingOutcome{IntentPosition: position, Reservation: reservation, Record: end, Data: data})

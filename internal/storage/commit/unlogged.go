@@ -45,13 +45,15 @@ func (c *Committer) chooseLogging(in *record.Intent, writer uint64, isMirrored b
 }
 
 // extendRun adds a completed write to its file's run, and ships its payload if the log lacks that. end is the outcome
-// of in, and not appended yet.
-func (c *Committer) extendRun(in *record.Intent, end *record.Record) {
+// of p, and not appended yet.
+func (c *Committer) extendRun(p *plan, end *record.Record) {
+	in := &p.intent
 	if in.Run.Size == 0 || !in.IsCompletedBy(end.Outcome) {
 		return
 	}
 	end.Mark.Run = in.Run
 	if mirror := c.Link.Mirror.Load(); mirror != nil && in.IsUnlogged() {
+		p.call.Request.KeepData()
 		(*mirror).ShipPayload(mirroring.Payload{File: in.File, Offset: in.Offset, Data: in.Data, PriorPosition: in.Run.LoggedPosition})
 	}
 }

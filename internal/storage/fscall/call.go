@@ -94,13 +94,13 @@ func NewCall() *Call {
 
 // Recycle ends all use of a Call from NewCall, and of its request and reply. Calling it is optional.
 func (c *Call) Recycle() {
-	if c.Request.Op.IsMutation() { // the log's records may refer to parts of it
+	c.Request.Recycle()
+	if c.Request.Op.IsMutation() { // the log's records may refer to its other parts
 		return
 	}
 	if c.dataStorage != nil {
 		dataBuffers.Put(c.dataStorage)
 	}
-	c.Request.Recycle()
 	*c = Call{EntryStorage: c.EntryStorage}
 	calls.Put(c)
 }

@@ -11,11 +11,14 @@ import (
 
 const minSizeBits = 12
 
+// headerRoom is added to each power of two, so that such a payload and its header need no buffer of twice the size.
+const headerRoom = 4096
+
 // minSharedSizeBits gives the size from which all CPUs share one list. A sync.Pool hides one buffer of each size
 // in each P, so that a single user who moves between CPUs would touch new memory on each.
 const minSharedSizeBits = 18
 
-// pools has, at each index, the buffers of 1<<index bytes, until a garbage collection.
+// pools has, at each index, the buffers of 1<<index + headerRoom bytes, until a garbage collection.
 var pools [bits.UintSize]pool
 
 type pool struct {
@@ -58,14 +61,14 @@ type Buffer struct {
 	referenceCount atomic.Int32
 }
 
-func getPoolIndex(size int) int { return max(bits.Len(uint(max(size, 1)-1)), minSizeBits) }
+func getPoolIndex(size int) int { return max(bits.Len(uint(max(size-headerRoom, 1)-1)), minSizeBits) }
 
 // Get returns a Buffer with room for at least size bytes.
 func Get(size int) *Buffer {
 	index := getPoolIndex(size)
 	b := takeBuffer(index)
 	if b == nil {
-		b = &Buffer{Data: make([]byte, 0, 1<<index)}
+		b = &Buffer{Data: make([]byte, 0, 1<<index+headerRoom)}
 	}
 	b.referenceCount.Store(1)
 	return b

@@ -10,7 +10,7 @@ import (
 )
 
 func TestBufferIsReusedOnlyAfterItsLastRelease(t *testing.T) {
-	for size, expectedCapacity := range map[int]int{0: 4096, 4096: 4096, 4097: 8192, 1 << 20: 1 << 20} {
+	for size, expectedCapacity := range map[int]int{0: 8192, 8192: 8192, 8193: 12288, 1<<20 + 100: 1<<20 + 4096} {
 		shared := Get(size)
 		require.Equal(t, expectedCapacity, cap(shared.Data))
 		shared.Data = append(shared.Data, 1)
@@ -38,5 +38,5 @@ func TestLargeBufferIsReusedUntilACollection(t *testing.T) {
 	reused.Release()
 	runtime.GC()
 	require.Nil(t, pooled.Value())
-	require.Equal(t, size, cap(Get(size).Data))
+	require.Equal(t, size+headerRoom, cap(Get(size).Data))
 }

@@ -3,6 +3,7 @@ package protocol
 import (
 	"sync"
 
+	"nelmark.example/nelfs/internal/sys/bufferpool"
 	"nelmark.example/nelfs/internal/wire/codec"
 )
 
@@ -34,16 +35,17 @@ func (r *Reply) Recycle() {
 }
 
 // RequestBuffer is the memory of a request's frame while that arrives. It belongs to no Request until then.
-type RequestBuffer struct{ pooled *[maxPooledSize]byte }
+type RequestBuffer struct{ pooled *bufferpool.Buffer }
 
-// Allocate returns size bytes for a request whose encoding starts with prefix. Only the parts
-// of large writes are pooled: a server keeps the data of a mutation after its reply.
+// Allocate returns size bytes for a request whose encoding starts with prefix. Only writes and their
+// parts are pooled: a server may keep the data of another mutation after its reply.
 func (b *RequestBuffer) Allocate(size int, prefix []byte) []byte {
 	if size >= minPooledSize {
 		var request requestPrefix
 		_ = codec.Decode(prefix, &request) // it has trailing bytes; decoding the frame reports any other error
-		if request.Op == OpStage {
-			return allocate(size, &b.pooled)
+		if request.Op == OpStage || request.Op == OpWrite {
+			b.pooled = bufferpool.Get(size)
+			return b.pooled.Data[:size:size]
 		}
 	}
 	return make([]byte, size)
@@ -55,7 +57,10 @@ func (b *RequestBuffer) MoveTo(request *Request) { request.buffer, b.pooled = b.
 // Recycle is Reply.Recycle for a request.
 func (r *Request) Recycle() {
 	if r.buffer != nil {
-		buffers.Put(r.buffer)
+		r.buffer.Release()
 		r.buffer, r.Data = nil, nil
 	}
 }
+
+// KeepData makes Recycle leave Data to the garbage collector.
+func (r *Request) KeepData() { r.buffer = nil }

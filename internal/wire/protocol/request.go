@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/sys/bufferpool"
 	"nelmark.example/nelfs/internal/wire/codec"
 )
 
@@ -64,7 +65,7 @@ type Request struct {
 	waitingThread uint32
 	isRepeated    bool
 	isOverdue     bool
-	buffer        *[maxPooledSize]byte // see RequestBuffer
+	buffer        *bufferpool.Buffer // see RequestBuffer
 }
 
 // SetWaitingThread names the only thread that needs the reply. The request's timeout then counts from the start
