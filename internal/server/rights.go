@@ -8,6 +8,7 @@ import (
 
 	"nelmark.example/nelfs/internal/cluster/config"
 	"nelmark.example/nelfs/internal/cluster/pki"
+	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -50,7 +51,7 @@ func listPeerGroups(socket net.Conn) []string {
 func (c *connection) checkRights(op protocol.Op) error {
 	switch {
 	case c.rights.Access == config.AccessNone:
-		return unix.EACCES
+		return fscall.ErrExcludedHost
 	case c.rights.Access == config.AccessReadOnly && (op.IsMutation() && op != protocol.OpLock || op == protocol.OpStage):
 		return unix.EROFS
 	}

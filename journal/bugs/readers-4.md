@@ -1,6 +1,6 @@
 # readers-4: a read-only host's store is written once that host has no access
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -14,12 +14,10 @@ An export rule makes a host read-only, and a program there then stores to a shar
 
 Since [readers-2](readers-2.md), `coherence.Manager.CheckWriter` refuses an owner's writeback that gets `EROFS`. It still permits one that gets the `EACCES` of a host without access, and the ownership does not record that its host was read-only.
 
+## Fix
+
+A refusal by the export rules has an error of its own, from which no writeback is exempt.
+
 ## Test
 
-`excluded_host_writes_read_only_stores.py`, which is expected to fail.
-
-## Known issue
-
-| Group | Severity | Trigger | Result | To avoid it |
-|---|---|---|---|---|
-| Permissions and identity | wrong access | A host becomes read-only, stores to a shared mapping through an earlier descriptor, and loses all access before the writeback | That store is written | End that host's programs |
+`excluded_host_writes_read_only_stores.py`.

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# reproduction: bug=readers-4 set=quick expected=content=b'new'
+# reproduction: bug=readers-4 set=quick expected=pass
 """readers-4: a store that a host has made while it was read-only is written once that host has lost all access."""
 import ctypes
 import mmap

@@ -74,7 +74,7 @@ func (m *Manager) getOtherPageOwner(call *fscall.Call, file protocol.FileID) uin
 // CheckWriter is CheckOpener for a change. An owner's writeback was permitted when it took the pages:
 // the stores may precede a revocation, and the kernel sends those of all users through one handle.
 // If that handle has lost its permission, the pages are recalled, so that the next fault is checked.
-// A read-only host gets no such exception, since its faults succeed.
+// The export rules have no such exception, since the faults of a read-only host succeed.
 func (m *Manager) CheckWriter(call *fscall.Call, file *tree.File) error {
 	request := call.Request
 	err := call.CheckOpener(file)
@@ -85,7 +85,8 @@ func (m *Manager) CheckWriter(call *fscall.Call, file *tree.File) error {
 		}
 		return err
 	}
-	if err == nil || errors.Is(err, unix.EROFS) || request.Op != protocol.OpWrite || request.Flags&(protocol.FlagPageCache|protocol.FlagAppend) != protocol.FlagPageCache {
+	if err == nil || errors.Is(err, unix.EROFS) || errors.Is(err, fscall.ErrExcludedHost) ||
+		request.Op != protocol.OpWrite || request.Flags&(protocol.FlagPageCache|protocol.FlagAppend) != protocol.FlagPageCache {
 		return err
 	}
 	if entry := m.Uses.findEntry(record.UsePages, file.ID); entry == nil || entry.isReadOnly.Load() || entry.start.Session != call.Session.ID {

@@ -2,6 +2,7 @@ package fscall
 
 import (
 	"errors"
+	"fmt"
 
 	"golang.org/x/sys/unix"
 
@@ -10,6 +11,9 @@ import (
 
 // ErrSymlink ends a walk at a symlink, which the client's kernel resolves.
 var ErrSymlink = errors.New("the walk met a symlink")
+
+// ErrExcludedHost is the EACCES of a host that the export rules give no access.
+var ErrExcludedHost = fmt.Errorf("the export rules exclude the host: %w", unix.EACCES)
 
 // SetError stores err, which may be nil, as the errno and status of the reply.
 func (c *Call) SetError(err error) {
