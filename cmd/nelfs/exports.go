@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -11,6 +12,7 @@ import (
 
 	"nelmark.example/nelfs/internal/cluster/config"
 	"nelmark.example/nelfs/internal/ops/provision"
+	"nelmark.example/nelfs/internal/ops/snapshot"
 )
 
 var volumeCommand = addCommandGroup("volume", "Add, remove and administer volumes")
@@ -26,6 +28,15 @@ func init() {
 				return err
 			}
 		}
+		if template.IsReadOnly {
+			server, _, _ := provision.ParseLocation(arguments[1]) // Adding the replica reports a malformed one.
+			if err := snapshot.CheckSupport(admin.ctx, admin.NewClient(), server); err != nil {
+				return err
+			}
+		}
+		if strings.HasPrefix(filepath.Clean(path)+"/", config.SnapshotRoot+"/") {
+			return fmt.Errorf("--path: %s is reserved for snapshots; choose another", config.SnapshotRoot)
+		}
 		return admin.addReplicas(template, name, arguments[1:], func(clusterMap *config.ClusterMap) error {
 			if _, ok := clusterMap.Volumes[name]; ok {
 				return fmt.Errorf("volume %q already exists; see `nelfs volume list`", name)
@@ -34,6 +45,9 @@ func init() {
 			if isPrivate {
 				route.Export = &config.ExportRules{Default: config.AccessNone}
 			}
+			if template.IsReadOnly {
+				route.ReadOnly = new(true)
+			}
 			clusterMap.Volumes[name] = route
 			return config.CheckVolumeName(name)
 		})
@@ -41,6 +55,7 @@ func init() {
 	add.Args = cobra.RangeArgs(2, 1+config.MaxReplicaCount)
 	add.Flags().StringVar(&path, "path", "", "the `PATH` at which it appears below each mountpoint (default /NAME)")
 	add.Flags().BoolVar(&isPrivate, "private", false, "let no host use it until \"nelfs export set\"")
+	add.Flags().BoolVar(&template.IsReadOnly, "read-only", false, "serve a tree on a read-only mount; its state directory may be anywhere, and is by default in /var/lib/nelfs/read-only")
 	add.Flags().BoolVar(&template.KeepsState, "keep-state", false, "continue from the state directory of a removed volume")
 	addReplicaFlags(add, &template)
 

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"log/slog"
+	"slices"
 
 	"nelmark.example/nelfs/internal/cluster/config"
 	"nelmark.example/nelfs/internal/cluster/control"
@@ -13,6 +14,7 @@ import (
 	"nelmark.example/nelfs/internal/ops/doctor"
 	"nelmark.example/nelfs/internal/ops/exporter"
 	"nelmark.example/nelfs/internal/ops/repair"
+	"nelmark.example/nelfs/internal/ops/snapshot"
 	"nelmark.example/nelfs/internal/ops/trace"
 	"nelmark.example/nelfs/internal/server"
 	"nelmark.example/nelfs/internal/server/cache"
@@ -31,7 +33,7 @@ func startMountMonitoring(ctx context.Context, mountpoint string, process config
 }
 
 // startServerMonitoring serves metrics and the administrators' requests until ctx ends.
-func startServerMonitoring(ctx context.Context, settings *config.Server, credentials *pki.Credentials, routes *control.Server, service *server.Server, caches *cache.Server, resolver *identity.Resolver, getMirrors func() failover.ServerStatus, logger *slog.Logger) {
+func startServerMonitoring(ctx context.Context, settings *config.Server, credentials *pki.Credentials, routes *control.Server, service *server.Server, caches *cache.Server, snapshots *snapshot.Store, resolver *identity.Resolver, getMirrors func() failover.ServerStatus, logger *slog.Logger) {
 	diagnose := func() []doctor.Finding {
 		var clusterMap config.ClusterMap
 		if routes.Follower != nil {
@@ -43,8 +45,9 @@ func startServerMonitoring(ctx context.Context, settings *config.Server, credent
 	if settings.AuthorityDirectory != "" {
 		repairer = repair.Start(ctx, routes, settings.Source.GetAbsolutePath("admin.toml"), logger)
 	}
+	listFindings := func() []doctor.Finding { return slices.Concat(repairer.ListFindings(), snapshots.ListFindings()) }
 	(&admin.Service{
-		ListRepairFindings: repairer.ListFindings, ReadCaching: service.ReadCacheStatistics, Cache: caches,
+		ListRepairFindings: listFindings, ReadCaching: service.ReadCacheStatistics, Cache: caches,
 		ListForeignChanges: foreignChanges.List, ListVolumes: service.ListVolumes, GetMirrors: getMirrors, GetCertificate: credentials.GetCertificate, Diagnose: diagnose, ListUserProblems: resolver.ListProblems}).Register(routes)
 	startExporter(ctx, settings.Process, exporter.Server{ListVolumes: service.ListVolumes, GetMirrors: getMirrors, ReadCaching: service.ReadCacheStatistics, Cache: caches}, credentials, logger)
 }

@@ -59,6 +59,11 @@ func init() {
 	rootCommand.AddCommand(command, &cobra.Command{
 		Use: daemon.WatchdogCommand + " FILE_COUNT", Hidden: true, Args: cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, positional []string) error { return daemon.RunWatchdog(positional[0]) },
+	}, &cobra.Command{
+		Use: daemon.SnapshotIndexCommand + " MOUNTPOINT SOURCE", Hidden: true, Args: cobra.ExactArgs(2),
+		RunE: func(command *cobra.Command, positional []string) error {
+			return daemon.RunSnapshotIndex(command.Context(), positional[0], positional[1])
+		},
 	})
 }
 
@@ -113,7 +118,8 @@ func startMount(ctx context.Context, arguments mountArguments, parent *daemon.Pa
 	servers.Store(new(settings.ClusterMap.ListServers()))
 	relays := newRelayDialer(ctx, credentials, func() []config.Endpoint { return slices.Clone(*servers.Load()) }, logger)
 	options.NewDialer = func(clusterMap config.ClusterMap, volume string) daemon.Dialer {
-		dial := credentials.NewWrappedDialer(clusterMap.Volumes[volume], settings.SimulatedDelay.Duration, relays.Wrap)
+		route, _ := clusterMap.FindRoute(volume)
+		dial := credentials.NewWrappedDialer(route, settings.SimulatedDelay.Duration, relays.Wrap)
 		return func(ctx context.Context) (net.Conn, error) {
 			if !rpc.IsSecondaryDial(ctx) {
 				defer dials.Begin()()

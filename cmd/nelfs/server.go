@@ -14,12 +14,14 @@ import (
 
 	"nelmark.example/nelfs/internal/cluster/config"
 	"nelmark.example/nelfs/internal/cluster/control"
+	"nelmark.example/nelfs/internal/cluster/locate"
 	"nelmark.example/nelfs/internal/cluster/pki"
 	"nelmark.example/nelfs/internal/cluster/relay"
 	"nelmark.example/nelfs/internal/mirror/coordinator"
 	"nelmark.example/nelfs/internal/mirror/failover"
 	"nelmark.example/nelfs/internal/mirror/health"
 	"nelmark.example/nelfs/internal/ops/revocation"
+	"nelmark.example/nelfs/internal/ops/snapshot"
 	"nelmark.example/nelfs/internal/server"
 	"nelmark.example/nelfs/internal/state/identity"
 	"nelmark.example/nelfs/internal/storage/treewatch"
@@ -84,6 +86,10 @@ func runServer(signalContext context.Context, configPath string) error {
 	manager := newManager(settings, credentials, service, etcd, volumeOptions, logger)
 	caches := startCache(credentials, volumeOptions, logger)
 	defer caches.close()
+	snapshots, err := startSnapshots(ctx, settings, credentials, controlServer, service, manager, logger)
+	if err != nil {
+		return err
+	}
 	configure := func(clusterMap config.ClusterMap) {
 		resolver.SetRevocations(clusterMap.RevokedUsers)
 		// A volume that has left the map is served until manager.Configure, and must keep its rules.
@@ -97,13 +103,14 @@ func runServer(signalContext context.Context, configPath string) error {
 		etcd.Configure(clusterMap)
 		volumeOptions.configure(clusterMap)
 		caches.reconfigure()
+		snapshots.Configure(clusterMap)
 		manager.Configure(settings.ListVolumes(credentials.GetName(), clusterMap), clusterMap)
 	}
 	// Before configure, so that a long recovery does not look like a dead process.
-	startServerMonitoring(ctx, settings, credentials, controlServer, service, caches.Server, resolver, failover.Register(controlServer, manager, etcd), logger)
+	startServerMonitoring(ctx, settings, credentials, controlServer, service, caches.Server, snapshots, resolver, failover.Register(controlServer, manager, etcd), logger)
 	result := make(chan error, 1)
 	go func() {
-		result <- service.Serve(listener, credentials.NewListenerConfig(), buildHandlers(ctx, manager, etcd, service, caches, &relay.Server{GetMap: volumeOptions.getMap}))
+		result <- service.Serve(listener, credentials.NewListenerConfig(), buildHandlers(ctx, manager, snapshots, etcd, service, caches, &relay.Server{GetMap: volumeOptions.getMap}))
 	}()
 	configure(settings.ClusterMap)
 	close(ready)
@@ -125,6 +132,7 @@ func runServer(signalContext context.Context, configPath string) error {
 	err = errors.Join(err, manager.Close())
 	cancel()
 	following.Wait()
+	snapshots.Close()
 	etcd.Close()
 	return errors.Join(err, service.Close())
 }
@@ -176,11 +184,18 @@ func newManager(
 }
 
 func buildHandlers(
-	ctx context.Context, manager *failover.Manager, etcd *coordinator.Coordinator, service *server.Server, caches serverCache, relays *relay.Server,
+	ctx context.Context, manager *failover.Manager, snapshots *snapshot.Store, etcd *coordinator.Coordinator, service *server.Server, caches serverCache, relays *relay.Server,
 ) map[string]server.Handler {
 	handlers := map[string]server.Handler{
-		pki.ProtocolPrimary: func(socket net.Conn, _ string) bool { return manager.AdmitClient(socket) == nil },
-		pki.ProtocolCache:   caches.serveMount,
+		pki.ProtocolPrimary: func(socket net.Conn, _ string) bool {
+			return locate.Answer(socket, func(ctx context.Context, name string, minEpoch uint64) (uint64, error) {
+				if config.IsSnapshotName(name) {
+					return 0, snapshots.Open(ctx, name)
+				}
+				return manager.WaitUntilServing(ctx, name, minEpoch)
+			}) == nil
+		},
+		pki.ProtocolCache: caches.serveMount,
 		pki.ProtocolCacheLink: func(socket net.Conn, host string) bool {
 			if manager.AdmitClient(socket) == nil {
 				service.ServeCacheLink(socket, host)

@@ -66,5 +66,6 @@ func buildVolumeOptions(settings config.ServerVolume) volume.Options {
 		StateDirectory:        settings.StateDirectory,
 		NamespacePath:         settings.NamespacePath,
 		AllowUnsafeFileSystem: settings.AllowUnsafeFileSystem,
+		IsReadOnly:            settings.IsReadOnly,
 	}
 }

@@ -13,9 +13,9 @@ import (
 	"nelmark.example/nelfs/internal/cluster/pki"
 )
 
-// listGuideCommands returns the arguments of each command in the code blocks of docs/guide/exports.md.
-func listGuideCommands(t *testing.T) (commands [][]string) {
-	text, err := os.ReadFile("../../docs/guide/exports.md")
+// listGuideCommands returns the arguments of each command in the code blocks of a page in docs/guide.
+func listGuideCommands(t *testing.T, page string) (commands [][]string) {
+	text, err := os.ReadFile("../../docs/guide/" + page)
 	require.NoError(t, err)
 	for _, match := range regexp.MustCompile(`(?m)^nelfs (.*)$`).FindAllStringSubmatch(string(text), -1) {
 		commands = append(commands, strings.Fields(match[1]))
@@ -63,7 +63,7 @@ func TestExportGuide(t *testing.T) {
 	vendor := store1.startWorkstation("vendor", "nelfs:/")
 	require.Empty(t, artist.runScript("ls $MOUNT"))
 
-	commands := listGuideCommands(t)
+	commands := listGuideCommands(t, "exports.md")
 	require.Len(t, commands, 5)
 	farm := joinWithToken(t, "render042", store1.run(commands[0]...)).startMount("nelfs:/")
 	store1.run(commands[1]...)

@@ -119,7 +119,15 @@ func (s *Service) changeMap(request *http.Request, clusterMap config.ClusterMap)
 		if route.MoveTarget = cmp.Or(route.MoveTarget, current.Volumes[name].MoveTarget); slices.Index(route.Servers, route.MoveTarget) != 1 {
 			route.MoveTarget = ""
 		}
+		if route.Snapshots == nil {
+			route.Snapshots = current.Volumes[name].Snapshots
+		}
 		clusterMap.Volumes[name] = route
+	}
+	for name, route := range current.Volumes {
+		if _, exists := clusterMap.Volumes[name]; !exists && len(route.Snapshots) > 0 {
+			return nil, fmt.Errorf("volume %q has %d snapshots, which its removal would delete; copy what you need from them, and run `nelfs snapshot delete %[1]s --all`", name, len(route.Snapshots))
+		}
 	}
 	for name, server := range clusterMap.Servers {
 		if server.Disks == nil {

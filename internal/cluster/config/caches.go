@@ -54,10 +54,14 @@ func (m ClusterMap) ListCaches(volume string) []Endpoint {
 	return slices.DeleteFunc(m.ListServers(), func(server Endpoint) bool { return !m.AllowsCache(volume, server.Name) })
 }
 
-// RemoveServer deletes a server from m, and from each CacheSelection, so that a later server of that name is not trusted.
+// RemoveServer deletes a server from m, with its copies of snapshots, and from each CacheSelection, so that a later server of that name is not trusted.
 func (m ClusterMap) RemoveServer(server string) {
 	delete(m.Servers, server)
 	for volume, route := range m.Volumes {
+		if len(route.Snapshots) > 0 {
+			route.Snapshots = removeSnapshotServer(route.Snapshots, server)
+			m.Volumes[volume] = route
+		}
 		names := route.GetCaches().listNames()
 		if !slices.Contains(names, server) {
 			continue

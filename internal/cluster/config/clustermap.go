@@ -70,6 +70,8 @@ type Route struct {
 	Replacement []string `toml:"replacement,omitempty"`
 	// MoveTarget is empty, or the second of Servers while a drain moves an unmirrored volume to it. The authority keeps it for that long.
 	MoveTarget string `toml:"move_target,omitempty" json:",omitempty"`
+	// Snapshots are in the order of their creation. In a request to the authority nil keeps them, as for Replacement.
+	Snapshots []Snapshot `toml:"snapshots,inline,omitempty"`
 	VolumeOptions
 
 	// ParseClusterMap derives these from the route's key and from Servers.
@@ -121,7 +123,7 @@ func GetControlAddress(address string) string {
 	return net.JoinHostPort(host, strconv.Itoa(number+1))
 }
 
-// Clone returns a copy that shares nothing with m, and whose maps, Disks, Replacement and RevokedUsers are not nil.
+// Clone returns a copy that shares nothing with m, and whose maps, Disks, Replacement, Snapshots and RevokedUsers are not nil.
 func (m ClusterMap) Clone() ClusterMap {
 	clone := m
 	clone.RootHosts, clone.Coordinators, clone.EtcdEndpoints = slices.Clone(m.RootHosts), slices.Clone(m.Coordinators), slices.Clone(m.EtcdEndpoints)
@@ -134,6 +136,7 @@ func (m ClusterMap) Clone() ClusterMap {
 	}
 	for name, route := range m.Volumes {
 		route.Servers, route.Endpoints, route.Replacement = slices.Clone(route.Servers), slices.Clone(route.Endpoints), append([]string{}, route.Replacement...)
+		route.Snapshots = append([]Snapshot{}, route.Snapshots...) // A snapshot's Servers are replaced whole.
 		clone.Volumes[name] = route
 	}
 	return clone
@@ -151,7 +154,8 @@ func (m ClusterMap) ListServers() []Endpoint {
 
 // ListEndpoints returns the servers that may be the named volume's primary.
 func (m ClusterMap) ListEndpoints(volume string) []Endpoint {
-	return m.getEndpoints(m.Volumes[volume].ListMembers())
+	route, _ := m.FindRoute(volume)
+	return m.getEndpoints(route.ListMembers())
 }
 
 func (m ClusterMap) getEndpoints(servers []string) (endpoints []Endpoint) {
@@ -194,8 +198,13 @@ func ParseClusterMap(origin string, text []byte) (ClusterMap, error) {
 			source.WrapError(key+".replacement", m.checkReplacement(route)),
 			source.WrapError(key+".caches", m.CheckCaches(route.GetCaches())),
 			source.WrapError(key+".export", route.Export.Check()),
+			source.WrapError(key+".snapshots", m.checkSnapshots(route)),
+			source.WrapError(key+".snapshot_schedule", route.SnapshotSchedule.Check()),
 			route.validate(source, key),
 		)
+		if len(route.Servers) > 1 && route.IsReadOnly() {
+			errs = append(errs, source.WrapError(key+".servers", errors.New("a read-only volume has no standby; copy its tree, and add that as a volume")))
+		}
 		if len(route.Servers) > 1 && len(m.Coordinators)+len(m.EtcdEndpoints) == 0 {
 			errs = append(errs, source.WrapError(key+".servers", errors.New("a mirrored volume needs coordinators or etcd_endpoints")))
 		}

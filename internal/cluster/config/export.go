@@ -54,9 +54,22 @@ func (m ClusterMap) ListGroups(client Client) []string {
 
 // FindRights applies a volume's rules. A rule for the host's name precedes one for
 // its groups, among which the most permissive applies. Without rules, every host may write.
-func (m ClusterMap) FindRights(volume string, client Client) Rights {
+// A snapshot has the rules of its volume, and like a read-only volume no host that may write.
+func (m ClusterMap) FindRights(name string, client Client) Rights {
+	volume, _, isSnapshot := SplitSnapshotName(name)
+	route, exists := m.Volumes[volume]
+	if isSnapshot && !exists {
+		return Rights{Access: AccessNone}
+	}
+	rights := m.applyRules(route.Export, client)
+	if rights.Access == AccessReadWrite && (isSnapshot || route.IsReadOnly()) {
+		rights.Access = AccessReadOnly
+	}
+	return rights
+}
+
+func (m ClusterMap) applyRules(rules *ExportRules, client Client) Rights {
 	isRootHost := IsRootHost(m.RootHosts, client.Name)
-	rules := m.Volumes[volume].Export
 	if rules == nil {
 		return Rights{AccessReadWrite, isRootHost}
 	}

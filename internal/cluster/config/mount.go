@@ -14,8 +14,10 @@ type Mount struct {
 	// DisableIOUring has no effect. Files that were written for an earlier release may have it.
 	DisableIOUring bool `toml:"disable_io_uring,omitempty"`
 	// IsHard makes calls wait for as long as a server is away. The mount options hard and soft override it.
-	IsHard     bool       `toml:"hard,omitempty"`
-	ClusterMap ClusterMap `toml:"-"`
+	IsHard bool `toml:"hard,omitempty"`
+	// SnapshotIdleTimeout is how long a snapshot stays mounted after its last use, at least. Zero selects the default.
+	SnapshotIdleTimeout Duration   `toml:"snapshot_idle_timeout,omitempty"`
+	ClusterMap          ClusterMap `toml:"-"`
 }
 
 // LoadMount reads and validates a mount file and the cluster map that it names.
@@ -33,6 +35,7 @@ func LoadMount(file string) (*Mount, error) {
 	if err := errors.Join(
 		source.resolvePath("cluster_map", &mount.ClusterMapFile, checkReadable),
 		source.CheckDuration("simulated_delay", mount.SimulatedDelay),
+		source.CheckDuration("snapshot_idle_timeout", mount.SnapshotIdleTimeout),
 		mount.validate(source),
 	); err != nil {
 		return nil, err

@@ -3,8 +3,6 @@ package config
 import (
 	"fmt"
 	"path/filepath"
-	"slices"
-	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -40,15 +38,9 @@ func findLocation(table mounttable.Table, path string) (location string, isKnown
 		name = filepath.Base(path)
 		resolved, err = filepath.EvalSymlinks(filepath.Dir(path))
 	}
-	var status unix.Statx_t
-	if err != nil || unix.Statx(unix.AT_FDCWD, resolved, 0, unix.STATX_MNT_ID, &status) != nil {
+	if err != nil {
 		return "", false
 	}
-	index := slices.IndexFunc(table, func(mount mounttable.Mount) bool { return uint64(mount.ID) == status.Mnt_id })
-	if index < 0 {
-		return "", false
-	}
-	mount := table[index]
-	return fmt.Sprintf("device %d:%d, %s", unix.Major(mount.Device), unix.Minor(mount.Device),
-		filepath.Join(mount.Root, strings.TrimPrefix(resolved, mount.Path), name)), true
+	mount, innerPath, err := table.Locate(resolved)
+	return fmt.Sprintf("device %d:%d, %s", unix.Major(mount.Device), unix.Minor(mount.Device), filepath.Join(innerPath, name)), err == nil
 }

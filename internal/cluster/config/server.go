@@ -69,6 +69,7 @@ type ServerVolume struct {
 	// ListVolumes takes these from the volume's Route, the path only from a signed map.
 	ID            uint64 `toml:"-" json:"-"`
 	NamespacePath string `toml:"-" json:"-"`
+	IsReadOnly    bool   `toml:"-" json:",omitempty"`
 }
 
 // LoadServer reads and validates a server file, and fills in the defaults.
@@ -100,11 +101,15 @@ func LoadServer(path string) (*Server, error) {
 // GetWitnessPath returns the file in which server stores the log position of volume.
 // It changes with each flush, so it is never below /etc.
 func (s *Server) GetWitnessPath(server, volume string) string {
-	directory := s.Source.GetAbsolutePath("witnesses")
-	if strings.HasPrefix(directory, "/etc/") {
-		directory = "/var/lib/nelfs/witnesses"
+	return filepath.Join(s.GetDataDirectory("witnesses"), url.PathEscape(volume+"@"+server))
+}
+
+// GetDataDirectory returns the directory with that name beside the server file or, if that is below /etc, in /var/lib/nelfs.
+func (s *Server) GetDataDirectory(name string) string {
+	if directory := s.Source.GetAbsolutePath(name); !strings.HasPrefix(directory, "/etc/") {
+		return directory
 	}
-	return filepath.Join(directory, url.PathEscape(volume+"@"+server))
+	return filepath.Join("/var/lib/nelfs", name)
 }
 
 // ListVolumes returns the volumes of the server file, and those that clusterMap
@@ -114,7 +119,7 @@ func (s *Server) ListVolumes(name string, clusterMap ClusterMap) map[string]Serv
 	maps.Copy(volumes, clusterMap.Servers[name].Volumes)
 	maps.Copy(volumes, s.Volumes)
 	for volumeName, volume := range volumes {
-		volume.ID = clusterMap.Volumes[volumeName].ID
+		volume.ID, volume.IsReadOnly = clusterMap.Volumes[volumeName].ID, clusterMap.Volumes[volumeName].IsReadOnly()
 		if clusterMap.Authority != "" { // A map that is written by hand may differ between hosts.
 			volume.NamespacePath = clusterMap.Volumes[volumeName].Path
 		}

@@ -25,7 +25,14 @@ type VolumeOptions struct {
 	RepairDelay *RepairDelay `toml:"repair_after,omitempty" json:",omitempty"`
 	// Export is nil if every client may write. It is replaced whole, never changed.
 	Export *ExportRules `toml:"export,inline,omitempty" json:",omitempty"`
+	// SnapshotSchedule is nil if the authority takes no snapshots of the volume.
+	SnapshotSchedule *SnapshotSchedule `toml:"snapshot_schedule,inline,omitempty" json:",omitempty"`
+	// ReadOnly is set by `nelfs volume add --read-only`, and never changed.
+	ReadOnly *bool `toml:"read_only,omitempty" json:",omitempty"`
 }
+
+// IsReadOnly reports whether the volume's tree is on a read-only file system.
+func (o VolumeOptions) IsReadOnly() bool { return o.ReadOnly != nil && *o.ReadOnly }
 
 // GetRepairDelay returns DefaultRepairDelay if none is set.
 func (o VolumeOptions) GetRepairDelay() RepairDelay {
@@ -55,6 +62,7 @@ func (o VolumeOptions) GetLease() time.Duration {
 func (o VolumeOptions) ApplyTo(current VolumeOptions) VolumeOptions {
 	return VolumeOptions{
 		applyOption(o.Lease, current.Lease), applyOption(o.Caches, current.Caches), applyOption(o.RepairDelay, current.RepairDelay), applyOption(o.Export, current.Export),
+		applyOption(o.SnapshotSchedule, current.SnapshotSchedule), applyOption(o.ReadOnly, current.ReadOnly),
 	}
 }
 
@@ -87,9 +95,11 @@ func (o VolumeOptions) validate(source Source, key string) error {
 // A program refuses a map with an unknown key, and the mounts of earlier releases must keep following the map.
 // So a signed map has each newer key after "#+ ", which is a comment to them. The signature covers it like any other line.
 // Release 06d6d31 wrote revoked_users and deleted_tokens in that way.
+const newKeys = "lease|caches|repair_after|replacement|move_target|disks|export|host_groups|snapshots|snapshot_schedule|read_only"
+
 var (
-	newKeyPattern       = regexp.MustCompile(`(?m)^(lease|caches|repair_after|replacement|move_target|disks|export|host_groups) = `)
-	commentedKeyPattern = regexp.MustCompile(`(?m)^#\+ ((lease|caches|repair_after|replacement|move_target|disks|export|host_groups|revoked_users|deleted_tokens) = )`)
+	newKeyPattern       = regexp.MustCompile(`(?m)^(` + newKeys + `) = `)
+	commentedKeyPattern = regexp.MustCompile(`(?m)^#\+ ((` + newKeys + `|revoked_users|deleted_tokens) = )`)
 )
 
 // CommentNewKeys converts an encoded cluster map to the form that every release reads.

@@ -123,10 +123,18 @@ func isAffected(server string, previous, current config.ClusterMap) bool {
 		!slices.Equal(previous.RevokedUsers, current.RevokedUsers) || previous.Servers[server].Address != current.Servers[server].Address {
 		return true
 	}
+	haveRulesChanged := func(name string) bool {
+		before, after := previous.Volumes[name].Export, current.Volumes[name].Export
+		return !reflect.DeepEqual(before, after) || after != nil && !maps.EqualFunc(previous.HostGroups, current.HostGroups, slices.Equal)
+	}
 	for name := range current.Servers[server].Volumes {
 		before, after := previous.Volumes[name], current.Volumes[name]
-		if !slices.Equal(before.ListMembers(), after.ListMembers()) || before.GetLease() != after.GetLease() || before.GetCaches() != after.GetCaches() ||
-			!reflect.DeepEqual(before.Export, after.Export) || after.Export != nil && !maps.EqualFunc(previous.HostGroups, current.HostGroups, slices.Equal) {
+		if !slices.Equal(before.ListMembers(), after.ListMembers()) || before.GetLease() != after.GetLease() || before.GetCaches() != after.GetCaches() || haveRulesChanged(name) {
+			return true
+		}
+	}
+	for name, route := range current.Volumes {
+		if slices.ContainsFunc(route.Snapshots, func(snapshot config.Snapshot) bool { return slices.Contains(snapshot.Servers, server) }) && haveRulesChanged(name) {
 			return true
 		}
 	}

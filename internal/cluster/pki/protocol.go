@@ -110,11 +110,16 @@ func (c *Credentials) NewDialer(route config.Route, delay time.Duration) func(co
 
 // NewWrappedDialer is NewDialer, and connects to each server with the result of wrap.
 func (c *Credentials) NewWrappedDialer(route config.Route, delay time.Duration, wrap func(DialFunc) DialFunc) func(context.Context) (net.Conn, error) {
-	if len(route.Endpoints) == 1 {
+	isSnapshot := config.IsSnapshotName(route.Name) // the search makes its server open it
+	if len(route.Endpoints) == 1 && !isSnapshot {
 		dial := wrap(func(ctx context.Context, server config.Endpoint) (net.Conn, error) { return c.Dial(ctx, server, delay) })
 		return func(ctx context.Context) (net.Conn, error) { return dial(ctx, route.Endpoints[0]) }
 	}
-	return locate.Search{Volume: route.Name, Servers: route.Endpoints, Dial: wrap(func(ctx context.Context, server config.Endpoint) (net.Conn, error) {
+	search := locate.Search{Volume: route.Name, Servers: route.Endpoints, Dial: wrap(func(ctx context.Context, server config.Endpoint) (net.Conn, error) {
 		return c.DialProtocol(ctx, server, delay, ProtocolPrimary)
-	})}.NewDialer()
+	})}
+	if isSnapshot {
+		return search.NewCopyDialer()
+	}
+	return search.NewDialer()
 }

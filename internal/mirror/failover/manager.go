@@ -232,10 +232,13 @@ func (m *Manager) waitForState(ctx context.Context, name string, isExpected func
 // AdmitClient answers a client's search once this server serves its volume. After
 // an error it has closed socket.
 func (m *Manager) AdmitClient(socket net.Conn) error {
-	return locate.Answer(socket, func(ctx context.Context, name string, minEpoch uint64) (uint64, error) {
-		current, err := m.waitForState(ctx, name, func(s state) bool { return s.Role == RoleUnmirrored || s.term != nil && s.Epoch >= minEpoch })
-		return current.Epoch, err
-	})
+	return locate.Answer(socket, m.WaitUntilServing)
+}
+
+// WaitUntilServing returns the named volume's epoch once this server serves it unmirrored, or in minEpoch or a later one.
+func (m *Manager) WaitUntilServing(ctx context.Context, name string, minEpoch uint64) (uint64, error) {
+	current, err := m.waitForState(ctx, name, func(s state) bool { return s.Role == RoleUnmirrored || s.term != nil && s.Epoch >= minEpoch })
+	return current.Epoch, err
 }
 
 // ServeStandby serves the named server's replica once this one is its primary.

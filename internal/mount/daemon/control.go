@@ -13,6 +13,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/cluster/config"
+	"nelmark.example/nelfs/internal/mount/snapshotindex"
 	"nelmark.example/nelfs/internal/sys/localsocket"
 )
 
@@ -37,21 +39,26 @@ type controlRequest struct {
 	Executable string     `json:"executable,omitempty"`  // for upgradeOperation
 	Flags      uintptr    `json:"flags,omitempty"`       // for remountOperation
 	OutageMode OutageMode `json:"outage_mode,omitempty"` // for remountOperation; empty keeps it
+	Volume     string     `json:"volume,omitempty"`      // for listSnapshotsOperation and mountSnapshotOperation
+	Snapshot   string     `json:"snapshot,omitempty"`    // for mountSnapshotOperation
 
 	connection net.Conn
 }
 
 const (
-	upgradeOperation = "upgrade"
-	remountOperation = "remount"
+	upgradeOperation       = "upgrade"
+	remountOperation       = "remount"
+	listSnapshotsOperation = "list-snapshots"
+	mountSnapshotOperation = "mount-snapshot"
 )
 
 type controlReply struct {
-	Mountpoint string        `json:"mountpoint"`
-	Error      string        `json:"error,omitempty"`
-	PID        int           `json:"pid,omitempty"`         // of the successor
-	Duration   time.Duration `json:"duration_ns,omitempty"` // of the handoff
-	OutageMode OutageMode    `json:"outage_mode,omitempty"` // of the request, if the process has applied it
+	Mountpoint string                `json:"mountpoint"`
+	Error      string                `json:"error,omitempty"`
+	PID        int                   `json:"pid,omitempty"`         // of the successor
+	Duration   time.Duration         `json:"duration_ns,omitempty"` // of the handoff
+	OutageMode OutageMode            `json:"outage_mode,omitempty"` // of the request, if the process has applied it
+	Entries    []snapshotindex.Entry `json:"entries,omitempty"`     // for listSnapshotsOperation
 }
 
 type controlSocket struct {
@@ -97,8 +104,8 @@ func (s *controlSocket) getMountName(mountpoint string) string {
 	return mountpoint[:min(len(mountpoint), 200)] + "#" + strings.TrimPrefix(s.listener.Addr().String(), socketPrefix)
 }
 
-// serve makes this process the one that clients see as their peer, and returns their requests.
-func (s *controlSocket) serve() <-chan controlRequest {
+// serve makes this process the one that clients see as their peer, and returns the requests for which answerAtOnce returns false.
+func (s *controlSocket) serve(answerAtOnce func(controlRequest) bool) <-chan controlRequest {
 	_ = unix.Listen(int(s.file.Fd()), unix.SOMAXCONN) // it is a bound stream socket
 	requests, refusals := make(chan controlRequest), make(chan struct{}, maxRefusalCount)
 	go func() {
@@ -129,7 +136,9 @@ func (s *controlSocket) serve() <-chan controlRequest {
 					connection.Close()
 					return
 				}
-				requests <- request
+				if !answerAtOnce(request) {
+					requests <- request
+				}
 			}()
 		}
 	}()
@@ -170,6 +179,8 @@ func (p *Process) handleRequest(ctx context.Context, request controlRequest) (is
 			p.setOutageMode(request.OutageMode)
 			reply.OutageMode = request.OutageMode
 		}
+	case mountSnapshotOperation:
+		err = p.mountSnapshot(config.JoinSnapshotName(request.Volume, request.Snapshot))
 	default:
 		err = fmt.Errorf("the mount process does not know the operation %q; run `nelfs upgrade` first", request.Operation)
 	}
@@ -206,8 +217,12 @@ func connectToProcesses(prefix string) (processes []remoteProcess, _ error) {
 // controlTimeout exceeds the sum of a handoff's timeouts.
 const controlTimeout = 90 * time.Second
 
-func (r remoteProcess) call(request controlRequest) (reply controlReply, err error) {
-	err = errors.Join(r.SetDeadline(time.Now().Add(controlTimeout)), json.NewEncoder(r).Encode(request))
+func (r remoteProcess) call(request controlRequest) (controlReply, error) {
+	return r.callWithin(controlTimeout, request)
+}
+
+func (r remoteProcess) callWithin(timeout time.Duration, request controlRequest) (reply controlReply, err error) {
+	err = errors.Join(r.SetDeadline(time.Now().Add(timeout)), json.NewEncoder(r).Encode(request))
 	if err == nil {
 		err = json.NewDecoder(r).Decode(&reply)
 	}

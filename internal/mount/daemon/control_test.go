@@ -20,7 +20,7 @@ func TestRequestWaitsForStartingProcess(t *testing.T) {
 	_, err = processes[0].Write([]byte(`{"operation": "upgrade"}`))
 	require.NoError(t, err)
 
-	request := <-socket.serve()
+	request := <-socket.serve(func(controlRequest) bool { return false })
 	defer request.connection.Close()
 	require.Equal(t, upgradeOperation, request.Operation)
 }

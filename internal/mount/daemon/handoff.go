@@ -168,7 +168,7 @@ func TakeOver(options Options, parent *Parent, version int) (_ *Process, err err
 		options.Logger.Error("serving without a watchdog until the next upgrade", "error", err)
 	}
 	start()
-	p.requests = p.control.serve()
+	p.requests = p.control.serve(p.answerAtOnce)
 	_ = parent.Report(nil) // the mount is this process's, whatever has become of the parent
 	parent.file.Close()
 	return p, nil
@@ -177,7 +177,7 @@ func TakeOver(options Options, parent *Parent, version int) (_ *Process, err err
 // checkVolumes fails if one of the predecessor's volumes is not in clusterMap.
 func checkVolumes(volumes []fusefs.VolumeState, clusterMap config.ClusterMap) error {
 	for _, volume := range volumes {
-		if _, exists := clusterMap.Volumes[volume.Client.Volume]; !exists {
+		if _, exists := clusterMap.Volumes[volume.Client.Volume]; !exists && !config.IsSnapshotName(volume.Client.Volume) { // updateSnapshots ends a deleted one
 			return fmt.Errorf("volume %s is mounted, but no longer in the cluster map; unmount it first", volume.Client.Volume)
 		}
 	}

@@ -102,17 +102,18 @@ func Unmount(mountpoint string, flags int) error {
 	}
 	mounts := append(table.ListDescendants(root), root)
 	for _, mount := range mounts {
-		// A working directory in the tmpfs holds nothing.
+		// A working directory in the tmpfs or the index of snapshots holds nothing.
 		if flags == 0 && (mount.Type == fusedev.FileSystemType && isBusy(mount.Path) || !strings.HasPrefix(mount.Source, fusefs.SourcePrefix)) {
 			return fmt.Errorf("%s is busy; end the processes that `fuser -vm %[1]s` lists and unmount what is below it, or use `umount --lazy`", mount.Path)
 		}
 	}
 	for _, mount := range mounts {
-		if mount.Type == "tmpfs" {
-			flags |= unix.MNT_DETACH
+		mountFlags := flags
+		if mount.Type != fusedev.FileSystemType {
+			mountFlags |= unix.MNT_DETACH
 		}
 		// EINVAL: the mount process has removed it.
-		if err := unix.Unmount(mount.Path, flags); err != nil && !errors.Is(err, unix.EINVAL) {
+		if err := unix.Unmount(mount.Path, mountFlags); err != nil && !errors.Is(err, unix.EINVAL) {
 			return &os.PathError{Op: "unmount", Path: mount.Path, Err: err}
 		}
 		err = errors.Join(err, mounttable.SetUserOptions(mount.Source, mount.Path, ""))

@@ -53,6 +53,7 @@ type Process struct {
 	lastProblems string          // of updateVolumes
 	mapChanged   chan struct{}
 	caches       *cacheroute.Pool // may be nil
+	snapshots    snapshotState
 
 	mu         sync.Mutex
 	clusterMap config.ClusterMap
@@ -110,6 +111,9 @@ func Start(options Options, description fusefs.Description, mountpoint string) (
 	if err := dropDeadPages(deadDevices); err != nil {
 		options.Logger.Warn("programs may read old data from the previous mount", "error", err, "remedy", "restart the programs that used it")
 	}
+	if err := detachDeadSnapshots(p.mountpoint, deadDevices); err != nil {
+		return nil, err
+	}
 	mount := p.getNamespaceOptions()
 	mount.Description, mount.Mountpoint = description, p.mountpoint
 	mount.Subdirectory, p.subdirectory = subdirectory, subdirectory
@@ -124,7 +128,7 @@ func Start(options Options, description fusefs.Description, mountpoint string) (
 	if err := p.restartWatchdog(); err != nil {
 		return nil, errors.Join(err, p.stop())
 	}
-	p.requests = p.control.serve()
+	p.requests = p.control.serve(p.answerAtOnce)
 	return p, nil
 }
 
@@ -153,6 +157,8 @@ func (p *Process) Run(ctx context.Context) error {
 		case <-p.namespace.Ended():
 		case <-p.mapChanged:
 			p.reconnectChanged()
+		case <-p.snapshots.expiry:
+			p.expireSnapshots()
 		case <-retry:
 		}
 		if p.collectEnded() {

@@ -36,6 +36,9 @@ func findRelativePath(outer, inner string) (string, bool) {
 // namespacePath. If that lies in a volume, the result is its subdirectory.
 func selectVolumes(clusterMap config.ClusterMap, namespacePath string) (paths map[string]string, subdirectory string, err error) {
 	paths = map[string]string{}
+	if name, subdirectory, isSnapshot := findSnapshotAt(clusterMap, namespacePath); isSnapshot {
+		return map[string]string{name: "/"}, subdirectory, nil
+	}
 	var known []string
 	for name, route := range clusterMap.Volumes {
 		if relative, isWithin := findRelativePath(route.Path, namespacePath); isWithin {
@@ -68,13 +71,25 @@ func (p *Process) SetClusterMap(clusterMap config.ClusterMap) {
 	defer p.mu.Unlock()
 	p.clusterMap = clusterMap
 	for name := range clusterMap.Volumes {
-		if previous, endpoints := p.routes[name].endpoints, clusterMap.ListEndpoints(name); !slices.Equal(previous, endpoints) {
-			p.routes[name] = route{endpoints, p.options.NewDialer(clusterMap, name), previous != nil}
-		}
+		p.updateRouteLocked(name)
 	}
+	for name := range p.routes { // it has the snapshots that have been mounted
+		p.updateRouteLocked(name)
+	}
+	p.requestUpdate()
+}
+
+// requestUpdate makes Run compare the mounts with the map.
+func (p *Process) requestUpdate() {
 	select {
 	case p.mapChanged <- struct{}{}:
 	default:
+	}
+}
+
+func (p *Process) updateRouteLocked(name string) {
+	if previous, endpoints := p.routes[name].endpoints, p.clusterMap.ListEndpoints(name); endpoints != nil && !slices.Equal(previous, endpoints) {
+		p.routes[name] = route{endpoints, p.options.NewDialer(p.clusterMap, name), previous != nil}
 	}
 }
 
@@ -98,6 +113,9 @@ func (p *Process) reconnectChanged() {
 
 // getClientOptions returns those for the volume at mountedPath within the mountpoint.
 func (p *Process) getClientOptions(volume, mountedPath string) client.Options {
+	p.mu.Lock()
+	p.updateRouteLocked(volume)
+	p.mu.Unlock()
 	return client.Options{
 		NamespacePath: p.getNamespacePath(mountedPath),
 		Volume:        volume, MountName: p.control.getMountName(p.mountpoint), Logger: p.options.Logger, Monitor: p.options.Monitor, Caches: p.caches,
@@ -106,6 +124,9 @@ func (p *Process) getClientOptions(volume, mountedPath string) client.Options {
 			p.mu.Lock()
 			dial := p.routes[volume].dial
 			p.mu.Unlock()
+			if dial == nil {
+				return nil, fmt.Errorf("this host's cluster map has no volume %q", volume)
+			}
 			return dial(ctx)
 		},
 	}
@@ -168,9 +189,9 @@ func (p *Process) updateVolumes() (isComplete bool) {
 		return true
 	}
 	expected, mounted := p.getExpectedPaths(), p.namespace.ListVolumes()
-	var problems error
+	problems := p.updateSnapshots()
 	for _, volume := range mounted {
-		if name := volume.Client.GetVolume(); expected[name] != volume.Path && !volume.IsRemoved {
+		if name := volume.Client.GetVolume(); expected[name] != volume.Path && !volume.IsRemoved && !config.IsSnapshotName(name) {
 			if err := p.namespace.Remove(volume.Path); err != nil {
 				problems = errors.Join(problems, fmt.Errorf("volume %s has moved or left the map, and stays until no program uses it: %w", name, err))
 			}

@@ -18,6 +18,7 @@ import (
 	"nelmark.example/nelfs/internal/mount/fusedev"
 	"nelmark.example/nelfs/internal/mount/kernel"
 	"nelmark.example/nelfs/internal/mount/pathwalk"
+	"nelmark.example/nelfs/internal/sys/fusectl"
 	"nelmark.example/nelfs/internal/sys/mounttable"
 )
 
@@ -243,6 +244,12 @@ func (n *Namespace) HasRoot() bool {
 	return n.root != nil && findTop(n.options.Mountpoint).Device == n.root.device
 }
 
+// MakeDirectory creates path in the tmpfs, for a mount that is no volume. HasRoot must be true.
+func (n *Namespace) MakeDirectory(path string) error { return n.root.makeDirectory(path) }
+
+// RemoveDirectory undoes MakeDirectory, unless path is a mountpoint or not empty.
+func (n *Namespace) RemoveDirectory(path string) { n.root.removeDirectory(path) }
+
 // Add mounts a volume.
 func (n *Namespace) Add(volume Volume) error {
 	if err := checkSysctls(); err != nil {
@@ -290,6 +297,24 @@ func (n *Namespace) Remove(path string) error {
 		volume.IsRemoved = true
 	}
 	return nil
+}
+
+// Abort detaches the volume of aborted. Programs that still use it get ENOTCONN, or SIGBUS from a mapping.
+func (n *Namespace) Abort(aborted *client.Client) error {
+	volume := n.volumes[slices.IndexFunc(n.volumes, func(volume *mountedVolume) bool { return volume.Client == aborted })]
+	files, err := fusectl.OpenAbortFiles([]uint64{volume.fs.device.GetNumber()})
+	select {
+	case <-volume.fs.device.Done(): // its device number may be another's by now
+		for _, file := range files {
+			file.Close()
+		}
+		return nil
+	default:
+	}
+	if volume.IsRemoved = true; volume.isAttached() {
+		_ = unmount(n.getPath(volume.Volume), unix.MNT_DETACH) // a walk that finds the mountpoint gone detaches it too
+	}
+	return errors.Join(err, fusectl.Abort(files))
 }
 
 // detachDeadMounts removes the connections at path that have been aborted, or that crashed processes have left.

@@ -68,6 +68,13 @@ func RegisterVolumeRoutes(server *control.Server, settings *config.Server, name 
 	server.Handle(routePrepare, control.JSON(func(_ *http.Request, replica Replica) (config.ServerVolume, error) {
 		mutex.Lock()
 		defer mutex.Unlock()
+		if replica.IsReadOnly && replica.StateDirectory == "" { // there may be no writable directory beside the tree
+			parent := settings.GetDataDirectory("read-only")
+			if err := errors.Join(config.CheckVolumeName(replica.Volume), os.MkdirAll(parent, 0o700)); err != nil {
+				return config.ServerVolume{}, err
+			}
+			replica.StateDirectory = filepath.Join(parent, replica.Volume+"@"+name)
+		}
 		return prepareReplica(replica, listVolumes())
 	}), pki.RoleAdmin)
 	server.Handle(routeGetFileSystem, control.JSON(func(_ *http.Request, directory string) (string, error) { return getFileSystemType(directory) }), pki.RoleAdmin)
@@ -138,9 +145,12 @@ func preparePrimary(settings config.ServerVolume, keepsState bool) error {
 		return fmt.Errorf("state directory %s is not empty; if it is this tree's and nothing has written to the tree since nelfs served it, "+
 			"pass --keep-state, and otherwise delete it", settings.StateDirectory)
 	}
+	if !settings.IsReadOnly && errors.Is(unix.Access(settings.ExportDirectory, unix.W_OK), unix.EROFS) {
+		return fmt.Errorf("%s is on a read-only mount; pass --read-only, or remount it", settings.ExportDirectory)
+	}
 	return volume.Initialize(volume.Options{
 		ExportDirectory: settings.ExportDirectory, StateDirectory: settings.StateDirectory,
-		AllowUnsafeFileSystem: settings.AllowUnsafeFileSystem, Logger: slog.New(slog.DiscardHandler),
+		AllowUnsafeFileSystem: settings.AllowUnsafeFileSystem, IsReadOnly: settings.IsReadOnly, Logger: slog.New(slog.DiscardHandler),
 	})
 }
 

@@ -31,8 +31,10 @@ type Options struct {
 	// AllowUnsafeFileSystem accepts a file system on which a power loss may
 	// lose or half-apply calls. A killed server is still recovered exactly.
 	AllowUnsafeFileSystem bool
-	Lease                 time.Duration // 0 selects DefaultLease
-	Logger                *slog.Logger  // nil selects slog.Default
+	// IsReadOnly requires a tree on a read-only mount. Its StateDirectory has only sessions and locks, and may be on any file system.
+	IsReadOnly bool
+	Lease      time.Duration // 0 selects DefaultLease
+	Logger     *slog.Logger  // nil selects slog.Default
 	// GetLease, unless it is nil or returns zero, replaces Lease. It is called at each tick.
 	GetLease func() time.Duration
 	// OnForeignChange is told of each change that another process makes in the
@@ -89,5 +91,10 @@ func (o *Options) getSessionLease() time.Duration {
 }
 
 func (o *Options) getLogOptions() wal.Options {
-	return wal.Options{Directory: o.StateDirectory, Size: o.LogSize, OpenFile: o.OpenLogFile}
+	const readOnlyLogSize = 4 << 20
+	options := wal.Options{Directory: o.StateDirectory, Size: o.LogSize, OpenFile: o.OpenLogFile}
+	if o.IsReadOnly {
+		options.Size = cmp.Or(options.Size, readOnlyLogSize)
+	}
+	return options
 }

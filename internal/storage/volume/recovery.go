@@ -19,7 +19,7 @@ import (
 // it. It changes the log only by its final checkpoints, so after a crash it
 // starts again from the same records.
 func (v *Volume) recover() (err error) {
-	if v.options.AllowUnsafeFileSystem {
+	if v.options.AllowUnsafeFileSystem || v.options.IsReadOnly {
 		tree.CacheInlineDirectories(v.options.ExportDirectory)
 	}
 	r := recovery.NewRedo(v.replica)

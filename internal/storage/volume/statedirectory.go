@@ -158,6 +158,9 @@ func (o *Options) checkLayout() error {
 	if err := resolved.checkNesting(); err != nil {
 		return err
 	}
+	if o.IsReadOnly {
+		return checkReadOnlyTree(o.ExportDirectory)
+	}
 	if mountIDs[0] != mountIDs[1] {
 		return fmt.Errorf("state directory %q is not on the same mount as export directory %q, so it cannot hold unlinked open files; %s",
 			o.StateDirectory, o.ExportDirectory, layoutRemedy)
@@ -167,6 +170,20 @@ func (o *Options) checkLayout() error {
 		return nil
 	}
 	return err
+}
+
+// checkReadOnlyTree accepts a file system that is unsafe for recovery, since nothing is written to it.
+func checkReadOnlyTree(directory string) error {
+	var status unix.Statfs_t
+	if err := unix.Statfs(directory, &status); err != nil {
+		return fmt.Errorf("statfs %q: %w", directory, err)
+	} else if status.Flags&unix.ST_RDONLY == 0 {
+		return fmt.Errorf("%q is on a writable mount; mount it with the option ro, or serve it as an ordinary volume with `nelfs export set --default ro`", directory)
+	}
+	if err := CheckFileSystem(directory); !errors.Is(err, ErrUnsafeFileSystem) {
+		return err
+	}
+	return nil
 }
 
 const layoutRemedy = "export a subdirectory of the file system, and put the state directory beside it"

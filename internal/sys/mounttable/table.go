@@ -3,7 +3,9 @@ package mounttable
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -20,6 +22,32 @@ func (t Table) FindTop(path string) (top Mount, exists bool) {
 		}
 	}
 	return Mount{}, false
+}
+
+// Locate returns the mount that the canonical path is on, and its path from the root of that file system. It examines path.
+func (t Table) Locate(path string) (_ Mount, innerPath string, _ error) {
+	var status unix.Statx_t
+	if err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_MNT_ID, &status); err != nil {
+		return Mount{}, "", &os.PathError{Op: "statx", Path: path, Err: err}
+	}
+	index := slices.IndexFunc(t, func(mount Mount) bool { return uint64(mount.ID) == status.Mnt_id })
+	if index < 0 {
+		return Mount{}, "", fmt.Errorf("%s is on no mount in %s", path, tablePath)
+	}
+	return t[index], filepath.Join(t[index].Root, strings.TrimPrefix(path, t[index].Path)), nil
+}
+
+// LocateDirectory is Locate in the current table, for a path that may have symlinks.
+func LocateDirectory(path string) (_ Mount, innerPath string, _ error) {
+	resolved, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return Mount{}, "", err
+	}
+	table, err := Read()
+	if err != nil {
+		return Mount{}, "", err
+	}
+	return table.Locate(resolved)
 }
 
 // ListDescendants returns the mounts below parent, each before its own parent.
