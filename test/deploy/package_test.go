@@ -25,7 +25,9 @@ var getPackageDirectory = sync.OnceValues(func() (string, error) {
 })
 
 func TestMain(m *testing.M) {
-	_, _ = getPackageDirectory() // each test that needs the packages reports the error
+	if os.Getenv("NELFS_TEST_BINARY") == "" { // the emulator of test-kernels is too slow to build them for every test
+		_, _ = getPackageDirectory() // each test that needs the packages reports the error
+	}
 	m.Run()
 }
 

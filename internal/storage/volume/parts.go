@@ -39,7 +39,7 @@ func newVolume(options Options) *Volume {
 		ExportDirectory: options.ExportDirectory, StateDirectory: options.StateDirectory,
 		Lifecycle: v.lifecycle, Progress: v.progress, Logger: options.Logger,
 	}
-	v.stages = &largewrite.Directory{Store: v.store, LogSize: options.LogSize}
+	v.stages = &largewrite.Directory{Store: v.store, LogSize: options.getLogOptions().Size}
 	v.executor = &fsop.Executor{Store: v.store, Stages: v.stages, Unlogged: v.unlogged}
 	v.records = &recordlog.Log{
 		Marks: v.state.Marks, Store: v.store, Lifecycle: v.lifecycle, Apply: v.state.ApplyToSessions, SyncFiles: v.syncUnloggedFiles,

@@ -181,6 +181,9 @@ func load(options Options, isNewStandby bool) (_ *Volume, err error) {
 	if err := v.recover(); err != nil {
 		return nil, err
 	}
+	if options.IsReadOnly {
+		v.store.Orphans.ReleaseReserve()
+	}
 	if v.journal.IsEnabled() {
 		v.lifecycle.Go(v.runJournalSaver)
 	}

@@ -1,0 +1,54 @@
+# Snapshots
+
+## The problem
+
+An artist could not get yesterday's file back without an administrator. `volume add` refused a read-only snapshot, and a user deleted a file from a writable clone. A studio wants 24 hourly and 14 daily snapshots of 60 volumes: 2,280, on 4,000 workstations.
+
+The options below were weighed on paper; only the chosen ones were built.
+
+## Making the tree complete
+
+| Option | Result |
+|---|---|
+| A writable snapshot of the tree and its log, then an ordinary recovery | Needs no pause. Lost: it needs writable snapshots and a recovery for each, and the two replicas' copies would differ |
+| Only the storage's own freeze | Lost. It can keep half of a large write, or a `mkdir` without its mode ([journal-40](bugs/journal-40.md)) |
+| **The pause that ends a catch-up**: undo the in-place writes, grant no log reservation, wait for the standby's tree | Chosen. It adds nothing to a mutation's path |
+
+Each file system is synced before the pause, so that the freeze has little to write. A drain that takes 0.5 s is given up and tried again, so one slow `fallocate` cannot hold all other calls. The storage command gets 10 s and not 2 s: on a slow LVM, a limit of 2 s would give no snapshot at all.
+
+## Where the list lives
+
+| Option | Result |
+|---|---|
+| Each snapshot a volume of the map | Lost. A mount of 06d6d31 would mount all 2,280, with as many sessions |
+| Only on the servers | Lost. `ls` would need a connection, and a search of all servers that ever had the volume |
+| **One commented line for each volume in the map** | Chosen. A round of the schedule is one version of the map |
+
+The price is that no snapshot is taken while the authority is down.
+
+## Mounting at the first use
+
+| Option | Result |
+|---|---|
+| autofs | Lost. Not every kernel has it, so it could not be tested here |
+| `NAME` as a symlink whose `readlink` mounts | Lost. `ls -l` mounts all 38, and `cp -r` copies the link |
+| Waiting for the mount in the lookup | Deadlocks: the kernel holds the name or the directory's lock, which `mount` needs |
+| **`ESTALE` from inside the placeholder, and a wait in the revalidation of the kernel's one retry** | Chosen |
+
+The index has its own process. In the mount process, its connection would have to be part of the handoff, and a walk of that process to a snapshot would wait for itself.
+
+`stat` of a placeholder mounts nothing, and `cp -a` takes the destination's mode from it. So the map has each root's mode and owner.
+
+## Two copies
+
+A snapshot on the primary alone is lost with that server, which is when it is needed. So the standby takes one in the same pause. The two are separate read-only volumes with their own file IDs; sharing those would need the standby's aliases at that moment. A workstation therefore stays with one copy until that is silent.
+
+## Measurements
+
+MEASUREMENTS
+
+## Gaps
+
+- `volume move` does not copy snapshots. The old server keeps serving them.
+- The directories' mtimes in the standby's copy can be a moment later than the primary's, since a standby sets them at its checkpoints.
+- The index process keeps its binary through `nelfs upgrade`, until the next mount.
