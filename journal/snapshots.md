@@ -45,7 +45,17 @@ A snapshot on the primary alone is lost with that server, which is when it is ne
 
 ## Measurements
 
-MEASUREMENTS
+Single runs on a busy machine. No volume with millions of files was tried; nothing in the pause depends on their number.
+
+| What | Result |
+|---|---|
+| The pause with `lvcreate` of a thin snapshot, on Linux 6.1 in an emulator (`TestSnapshotOnLVM`) | 0.63 to 0.72 s, on XFS and ext4 |
+| The pause with `fsfreeze` and a copy of a loop image, while a mount of 06d6d31 creates files | 0.12 s |
+| The first `cat` in a snapshot, with both mounts; the second | 91 ms; 3 ms |
+| A map with 60 × 38 snapshots (`BenchmarkParseMapWithSnapshots`) | 342 kB, parsed in 23 ms |
+| The index process | 34 MiB resident, with the pages of the binary that it shares |
+
+A wrong guess: a read-only volume's state would be small by itself. It took 88 MiB, for reserves that only a writable tree needs.
 
 ## Gaps
 
