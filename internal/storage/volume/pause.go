@@ -19,7 +19,7 @@ func (v *Volume) PauseTree(drainTimeout time.Duration) (resume func(), _ error) 
 		resumeLog()
 		readmitWrites()
 	}
-	if err := cmp.Or(v.waitForStandbyTree(true), v.lifecycle.Err()); err != nil {
+	if err := cmp.Or(v.waitForStandbyTree(v.records.GetLastPosition(), true), v.lifecycle.Err()); err != nil {
 		resume()
 		return nil, err
 	}
