@@ -184,6 +184,7 @@ func (c *connection) greet(acceptNumber uint64) error {
 		c.registerMain()
 	}
 	c.signer = auth.NewSigner(c.volume.DeriveHostKey(c.host))
+	c.listPrefetchedMemory()
 	c.stream.Enqueue(&protocol.Welcome{
 		Session: c.link.Session.ID, Lease: c.volume.GetLease(), Clock: c.volume.ReadClock(), Witness: c.volume.GetWitness(),
 		LostPosition: c.link.LostPosition, Replay: c.link.Replay,
@@ -191,6 +192,18 @@ func (c *connection) greet(acceptNumber uint64) error {
 	c.enqueueEarlyRecalls()
 	go c.stream.Flush() // It may also write repeated recalls, which reading requests must not wait for.
 	return nil
+}
+
+// listPrefetchedMemory adds what a loop uses for each call, besides the stream.
+func (c *connection) listPrefetchedMemory() {
+	list := &c.stream.Prefetched
+	for _, object := range []any{c, c.ctx, c.link, c.link.Account, c.signer} {
+		list.Add(object)
+	}
+	list.Add(c.signer, "nodeCipher", "enc")
+	list.Add(c.link.Session, "idleTicks")
+	list.Add(c.link.Recalls, "heardAt")
+	list.Add(c.link.Account, "holder")
 }
 
 func (c *connection) connect(hello *protocol.Hello) (err error) {

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"cmp"
+	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"os"
@@ -45,7 +46,25 @@ func (c *Conn) Attach(addSocket func(descriptor int, owner any) (*eventloop.Sock
 		attached.Close()
 		return nil, err
 	}
+	c.listPrefetchedMemory(attached)
 	return attached, nil
+}
+
+// listPrefetchedMemory adds what the reading of a request and the writing of its reply use.
+func (c *Conn) listPrefetchedMemory(attached *eventloop.Socket) {
+	list := &c.Prefetched
+	for _, object := range []any{c, c.socket, attached, c.input} {
+		list.Add(object)
+	}
+	list.Add(c.input, "buf")
+	if encrypted := findLayer[*tls.Conn](c.stream); encrypted != nil {
+		list.Add(encrypted)
+		list.Add(encrypted, "rawInput", "buf")
+		for _, direction := range []string{"in", "out"} { // only a Read replaces these
+			list.Add(encrypted, direction, "cipher")
+			list.Add(encrypted, direction, "cipher", "aead")
+		}
+	}
 }
 
 // movableRawConn follows a socket through Attach and MakeDirect. Package pki forgets a connection
@@ -68,7 +87,10 @@ func (m movableRawConn) Control(use func(descriptor uintptr)) error {
 }
 
 // BeginReading precedes the reads that follow a report of the poller, or a change of the reading goroutine.
-func (c *Conn) BeginReading() { c.socket.isDrained = false }
+func (c *Conn) BeginReading() {
+	c.Prefetched.Load()
+	c.socket.isDrained = false
+}
 
 // ReadSmallFrame returns the next encoded message of an attached connection, which is valid until the next read.
 func (c *Conn) ReadSmallFrame() ([]byte, error) {

@@ -11,6 +11,7 @@ import (
 	"net"
 	"sync"
 
+	"nelmark.example/nelfs/internal/sys/prefetch"
 	"nelmark.example/nelfs/internal/wire/codec"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -52,6 +53,9 @@ type payload struct {
 // Frames are written in Enqueue order, and frames that are enqueued during a
 // write share the next one.
 type Conn struct {
+	// Prefetched is loaded by BeginReading. The reader may add its own state for the connection.
+	Prefetched prefetch.List
+
 	stream        net.Conn
 	socket        *socket // nil unless stream comes from WrapSocket
 	input         *bufio.Reader
