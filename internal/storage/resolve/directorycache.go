@@ -28,7 +28,7 @@ type knownDirectory struct {
 
 type directoryDescription struct {
 	version    uint64
-	attributes protocol.Attributes
+	attributes protocol.EncodedAttributes
 	groups     []uint32 // from fscall.AppendFileGroups; nil if no call has needed them
 }
 

@@ -71,7 +71,8 @@ func (r *Resolver) TryFindKnownPath(base *tree.File, path string, generation uin
 		if described == nil || described.version != p.cache.ReadVersion(known.id.Inode) {
 			return p, false
 		}
-		p.Entries = append(p.Entries, fscall.MakeEntry(known.id, described.attributes))
+		p.Entries = slices.Grow(p.Entries, 1)[:len(p.Entries)+1]
+		described.attributes.FillEntry(&p.Entries[len(p.Entries)-1], known.id)
 	}
 	return p, true
 }
@@ -125,7 +126,7 @@ func (p *KnownPath) describeDirectories() error {
 		if err != nil {
 			return err
 		}
-		if p.Entries = append(p.Entries, fscall.MakeEntry(known.id, described.attributes)); p.selectsGroups {
+		if p.Entries = append(p.Entries, fscall.MakeEntry(known.id, described.attributes.GetAttributes())); p.selectsGroups {
 			p.groups = append(p.groups, described.groups...)
 		}
 	}
@@ -140,7 +141,7 @@ func (p *KnownPath) describeDirectory(known *knownDirectory, path string) (*dire
 	}
 	directory := tree.File{FD: p.Base.FD, Path: path, ID: known.id}
 	err := p.stamps.Stat(&directory)
-	described = &directoryDescription{version: version, attributes: directory.Attributes}
+	described = &directoryDescription{version: version, attributes: protocol.EncodeAttributes(directory.Attributes)}
 	if err == nil && p.selectsGroups {
 		described.groups, err = fscall.AppendFileGroups(nil, &directory)
 	}

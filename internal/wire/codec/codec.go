@@ -74,6 +74,10 @@ func Unsigned[T ~uint8 | ~uint16 | ~uint32 | ~uint64 | ~uintptr](c *Codec, value
 		c.buffer = binary.AppendUvarint(c.buffer, uint64(*value))
 		return
 	}
+	if len(c.buffer) > 0 && c.buffer[0] < 0x80 {
+		*value, c.buffer = T(c.buffer[0]), c.buffer[1:]
+		return
+	}
 	decoded, size := binary.Uvarint(c.buffer)
 	if size <= 0 || uint64(T(decoded)) != decoded {
 		c.fail("truncated or overflowing integer")

@@ -169,12 +169,37 @@ func (a *Attributes) Code(c *codec.Codec) {
 type Entry struct {
 	Node       Node
 	Attributes Attributes
+
+	encoded *EncodedAttributes // may be nil; it is used only while it equals Attributes
+}
+
+// EncodedAttributes are Attributes that many replies carry, such as a directory's, with their encoding. They are immutable.
+type EncodedAttributes struct {
+	attributes Attributes
+	encoding   []byte
+}
+
+// EncodeAttributes returns attributes with their encoding.
+func EncodeAttributes(attributes Attributes) EncodedAttributes {
+	return EncodedAttributes{attributes, codec.Append(make([]byte, 0, 64), &attributes)}
+}
+
+// GetAttributes returns the argument of EncodeAttributes.
+func (a *EncodedAttributes) GetAttributes() Attributes { return a.attributes }
+
+// FillEntry makes entry describe the file id, without an authenticator.
+func (a *EncodedAttributes) FillEntry(entry *Entry, id FileID) {
+	entry.Node, entry.Attributes, entry.encoded = Node{ID: id}, a.attributes, a
 }
 
 // Code implements codec.Message.
 func (e *Entry) Code(c *codec.Codec) {
 	e.Node.Code(c)
-	e.Attributes.Code(c)
+	if e.encoded != nil && !c.IsDecoding() && e.encoded.attributes == e.Attributes {
+		c.Array(e.encoded.encoding)
+	} else {
+		e.Attributes.Code(c)
+	}
 }
 
 // ChangeMask selects fields of an AttributeChange.
