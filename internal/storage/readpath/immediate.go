@@ -154,9 +154,12 @@ const (
 // finishAttempt closes file, and reports whether the attempt has completed. After an overlapping removal,
 // file may have the last reference to its inode, whose release waits for the journal.
 func (w *Workspace) finishAttempt(file *tree.File, result outcome) bool {
-	if result == outdated && !w.mayBlock {
+	switch {
+	case result == completed:
+		file.CloseLinked()
+	case result == outdated && !w.mayBlock:
 		go new(*file).Close()
-	} else {
+	default:
 		file.Close()
 	}
 	return result == completed

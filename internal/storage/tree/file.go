@@ -41,6 +41,15 @@ func (f *File) Close() {
 	}
 }
 
+// CloseLinked is Close for a file that is known to have a name, so that the system call cannot wait for the journal.
+func (f *File) CloseLinked() {
+	if f.isBorrowed || f.shared != nil {
+		f.Close()
+	} else {
+		_, _, _ = unix.RawSyscall(unix.SYS_CLOSE, uintptr(f.FD), 0, 0)
+	}
+}
+
 // Duplicate returns a File that stays open after f is closed.
 func (f *File) Duplicate() (*File, error) {
 	if f.shared != nil {
@@ -81,8 +90,14 @@ func (f *File) Stat() error {
 		return err
 	}
 	var status unix.Statx_t
-	if _, _, errno := unix.Syscall6(unix.SYS_STATX, uintptr(f.FD), uintptr(unsafe.Pointer(path)), unix.AT_EMPTY_PATH|unix.AT_SYMLINK_NOFOLLOW|unix.AT_NO_AUTOMOUNT,
-		unix.STATX_BASIC_STATS|unix.STATX_BTIME, uintptr(unsafe.Pointer(&status)), 0); errno != 0 {
+	const flags, mask = unix.AT_EMPTY_PATH | unix.AT_SYMLINK_NOFOLLOW | unix.AT_NO_AUTOMOUNT, unix.STATX_BASIC_STATS | unix.STATX_BTIME
+	var errno unix.Errno
+	if f.Path == "" { // the inode is in memory, and a thread that is preempted in an ordinary system call loses its P
+		_, _, errno = unix.RawSyscall6(unix.SYS_STATX, uintptr(f.FD), uintptr(unsafe.Pointer(path)), flags, mask, uintptr(unsafe.Pointer(&status)), 0)
+	} else {
+		_, _, errno = unix.Syscall6(unix.SYS_STATX, uintptr(f.FD), uintptr(unsafe.Pointer(path)), flags, mask, uintptr(unsafe.Pointer(&status)), 0)
+	}
+	if errno != 0 {
 		return errno
 	}
 	convert := func(t unix.StatxTimestamp) protocol.Timestamp {

@@ -258,8 +258,14 @@ func (t *Tree) readKernelID(fd int, path string) (id protocol.FileID, mountID in
 	var mount int32
 	var handle kernelHandle
 	handle.size = uint32(len(handle.words))
-	_, _, errno := unix.Syscall6(unix.SYS_NAME_TO_HANDLE_AT, uintptr(fd), uintptr(unsafe.Pointer(terminatedPath)), uintptr(unsafe.Pointer(&handle)),
-		uintptr(unsafe.Pointer(&mount)), unix.AT_EMPTY_PATH, 0)
+	var errno unix.Errno
+	if path == "" { // as in File.Stat
+		_, _, errno = unix.RawSyscall6(unix.SYS_NAME_TO_HANDLE_AT, uintptr(fd), uintptr(unsafe.Pointer(terminatedPath)), uintptr(unsafe.Pointer(&handle)),
+			uintptr(unsafe.Pointer(&mount)), unix.AT_EMPTY_PATH, 0)
+	} else {
+		_, _, errno = unix.Syscall6(unix.SYS_NAME_TO_HANDLE_AT, uintptr(fd), uintptr(unsafe.Pointer(terminatedPath)), uintptr(unsafe.Pointer(&handle)),
+			uintptr(unsafe.Pointer(&mount)), unix.AT_EMPTY_PATH, 0)
+	}
 	if errno != 0 {
 		return id, 0, errno
 	}
