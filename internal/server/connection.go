@@ -50,7 +50,7 @@ type connection struct {
 	cadence      cadence
 	userResolver func(*protocol.Request) (volume.User, error) // resolveUser, allocated once
 
-	// The loop owns these. latestUID made the latest call that it has read.
+	// The loop that has claimed socket owns these. latestUID made the latest call that a loop has read.
 	readyItem fairqueue.Item[*connection]
 	latestUID uint32
 

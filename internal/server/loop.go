@@ -37,7 +37,7 @@ const (
 // A connection for which it would have to wait is suspended: a goroutine is its reader until its input is empty.
 type processor struct {
 	executor              *executor
-	ready                 fairqueue.Queue[*connection] // those with input that wait for a turn
+	ready                 fairqueue.Queue[*connection] // those with input that wait for a turn; the poller retains their sockets
 	turns                 []turn
 	frames                [][]byte // parts of input
 	input                 []byte
@@ -81,15 +81,16 @@ func (p *processor) executeBatch(poller *eventloop.Poller) (job eventloop.Job, e
 	p.executor.beginBatch()
 	for index := range p.turns {
 		c := p.turns[index].connection
-		p.executeTurn(&p.turns[index], arrival)
+		hasMore := p.executeTurn(&p.turns[index], arrival)
 		expectsInput = expectsInput || c.cadence.isSerial()
-		c.readerMu.Unlock()
+		if c.readerMu.Unlock(); hasMore {
+			p.addReady(c)
+		} else {
+			poller.Release(c.socket)
+		}
 	}
 	isAlone := len(p.turns) == 1
 	clear(p.turns)
-	if waiting := p.ready.FindWaiting(); waiting != nil { // the poller must not sleep
-		poller.Requeue(waiting.Value.socket)
-	}
 	// A busy loop keeps its goroutine, whose successor might wait for a CPU.
 	if (p.lastJob != nil || expectsInput) && rpc.IsSaturated() {
 		expectsInput = false
@@ -130,17 +131,19 @@ func (p *processor) addJob(job eventloop.Job) {
 // receiveBatch takes sockets in their order while no connection waits for a turn, and otherwise in that of the fair queue.
 func (p *processor) receiveBatch(poller *eventloop.Poller, sockets []*eventloop.Socket) {
 	p.turns, p.frames, p.input = p.turns[:0], p.frames[:0], p.input[:0]
+	poller.RetainBatch()
 	for _, socket := range sockets {
 		if link, isLink := socket.Owner.(*cacheLink); isLink {
 			p.serveLink(poller, link)
+			poller.Release(socket)
 		} else if c, _ := socket.Owner.(*connection); len(p.frames) < minFullBatchSize && p.ready.FindWaiting() == nil {
-			p.receiveTurn(c)
+			p.receiveTurn(poller, c)
 		} else {
 			p.addReady(c)
 		}
 	}
 	for len(p.frames) < minFullBatchSize && p.ready.FindWaiting() != nil {
-		p.receiveTurn(p.ready.Take().Value)
+		p.receiveTurn(poller, p.ready.Take().Value)
 	}
 	// One mount's secondary connections are too few for a long queue.
 	if readyCount, _ := p.ready.GetCounts(); readyCount >= eventloop.MaxEventCount && p.executor.server.socketCount.Load() > 2*protocol.MaxSecondaryCount {
@@ -150,13 +153,12 @@ func (p *processor) receiveBatch(poller *eventloop.Poller, sockets []*eventloop.
 
 // addReady assumes that the connection's next call has the same user as its latest.
 func (p *processor) addReady(c *connection) {
-	if !c.readyItem.IsWaiting() {
-		p.ready.Add(&c.readyItem, fairqueue.Owner{UID: c.latestUID, Host: c.hostKey})
-	}
+	p.ready.Add(&c.readyItem, fairqueue.Owner{UID: c.latestUID, Host: c.hostKey})
 }
 
-func (p *processor) receiveTurn(c *connection) {
+func (p *processor) receiveTurn(poller *eventloop.Poller, c *connection) {
 	if !c.readerMu.TryLock() { // it has ended
+		poller.Release(c.socket)
 		return
 	}
 	readyCount, _ := p.ready.GetCounts()
@@ -172,7 +174,8 @@ func (p *processor) receiveTurn(c *connection) {
 	p.turns = append(p.turns, turn{c, p.frames[first:], err})
 }
 
-func (p *processor) executeTurn(t *turn, arrival time.Duration) {
+// executeTurn reports whether the connection may have further input for the loop.
+func (p *processor) executeTurn(t *turn, arrival time.Duration) (hasMore bool) {
 	c, frames := t.connection, t.frames
 	if len(frames) > 0 {
 		c.noteArrival(arrival)
@@ -184,7 +187,7 @@ func (p *processor) executeTurn(t *turn, arrival time.Duration) {
 	switch {
 	case len(frames) == 0 && rpc.IsWouldBlock(t.err):
 	case len(frames) == 0 && t.err == nil:
-		p.addReady(c)
+		return true
 	default: // a goroutine also finds any error again
 		suspended := &suspension{connection: c, arrival: arrival}
 		for _, frame := range frames {
@@ -194,6 +197,7 @@ func (p *processor) executeTurn(t *turn, arrival time.Duration) {
 		c.activeCalls.Add(1)
 		p.addJob(suspended)
 	}
+	return false
 }
 
 // tryHandleFrame answers a request or admits its task. Otherwise it has no effect.

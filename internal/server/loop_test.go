@@ -175,7 +175,7 @@ type pausedProcessor struct {
 
 func (p pausedProcessor) ProcessBatch(poller *eventloop.Poller, sockets []*eventloop.Socket) (eventloop.Job, bool) {
 	<-p.resume
-	p.receiveBatch(nil, sockets)
+	p.receiveBatch(poller, sockets)
 	for _, received := range p.turns {
 		p.onTurn(received)
 	}

@@ -46,7 +46,7 @@ var readPathBugs = []readPathBug{
 	{"a loop waits for a token", "LoopDoesNotWaitForALock", "c.newTask(request, tokens.tryAcquire)", "c.newTask(request, c.acquireAsReader)"},
 	{"a loop waits for a client", "LoopDoesNotWaitForAClient", "\tc.stream.StartFlush()\n\tswitch {", "\tc.stream.Flush()\n\tswitch {"},
 	{"a vacant loop gets no successor", "LoopDoesNotWaitForALock", "_ = l.standby.Control(l.arm)", ""},
-	{"buffered requests are forgotten", "PipelinedRequests", "poller.Requeue(waiting.Value.socket)", ""},
+	{"buffered requests are forgotten", "PipelinedRequests", "c.readerMu.Unlock(); hasMore {", "c.readerMu.Unlock(); hasMore && false {"},
 }
 
 func (b readPathBug) getBug() injectedbug.Bug {

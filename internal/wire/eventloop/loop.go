@@ -4,15 +4,13 @@
 // A loop is a role, which one goroutine at a time has. Waking a thread takes as long as a
 // whole call, so that goroutine may vacate the loop to run a blocking job itself. The kernel then wakes
 // a successor if, and only if, an event arrives before the job ends. See journal/event-loops.md.
+//
+// A loop that has no input takes that of a loop which is behind (steal.go). So any loop of a Group may process any of its sockets, one loop at a time.
 package eventloop
 
 import (
-	"cmp"
 	"errors"
-	"net"
 	"os"
-	"slices"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -31,7 +29,7 @@ type Job interface{ Run() }
 
 // Processor is the state of one loop. Its methods never overlap, and may run on any goroutine.
 type Processor interface {
-	// ProcessBatch handles a result of poller.Poll. It must not wait for a disk, a peer, or a lock
+	// ProcessBatch handles a result of poller.Poll, which is empty only while it retains sockets. It must not wait for a disk, a peer, or a lock
 	// whose holder may wait for those. job, unless it is nil, runs outside the loop, at once.
 	// With expectsInput the loop polls for up to SpinTimeout, if a CPU is free for that.
 	ProcessBatch(poller *Poller, sockets []*Socket) (job Job, expectsInput bool)
@@ -39,10 +37,12 @@ type Processor interface {
 }
 
 type loop struct {
+	schedule  stealSchedule
+	group     *Group
+	peerIndex int // of the latest loop that it has stolen from
 	poller    *Poller
 	processor Processor
 	isStopped atomic.Bool
-	done      chan struct{}
 
 	// isVacant is true while no goroutine has the loop. Whoever clears it has the loop.
 	isVacant atomic.Bool
@@ -55,7 +55,7 @@ type loop struct {
 	checkForEvents func() bool // isBatchReady, allocated once
 }
 
-func startLoop(newProcessor func() Processor) (*loop, error) {
+func startLoop(group *Group) (*loop, error) {
 	poller, err := NewPoller()
 	if err != nil {
 		return nil, err
@@ -65,7 +65,7 @@ func startLoop(newProcessor func() Processor) (*loop, error) {
 		err = errors.Join(unix.SetNonblock(descriptor, true), // makes os.NewFile use Go's poller
 			unix.EpollCtl(descriptor, unix.EPOLL_CTL_ADD, poller.descriptor, &unix.EpollEvent{Events: unix.EPOLLONESHOT}))
 	}
-	l := &loop{poller: poller, done: make(chan struct{}), standbyFile: os.NewFile(uintptr(descriptor), "epoll")}
+	l := &loop{group: group, poller: poller, standbyFile: os.NewFile(uintptr(descriptor), "epoll")}
 	if err == nil {
 		err = l.standbyFile.SetDeadline(time.Time{}) // fails unless Go's poller has the file
 	}
@@ -75,8 +75,9 @@ func startLoop(newProcessor func() Processor) (*loop, error) {
 		return nil, os.NewSyscallError("epoll", err)
 	}
 	l.standby, _ = l.standbyFile.SyscallConn() // fails only for a nil file
-	l.processor, l.checkForEvents = newProcessor(), l.isBatchReady
+	l.processor, l.checkForEvents = group.newProcessor(), l.isBatchReady
 	l.arm, l.disarm = l.makeStandbyChange(unix.EPOLLIN), l.makeStandbyChange(0)
+	group.running.Add(1)
 	go l.runStandby()
 	go l.run()
 	return l, nil
@@ -102,18 +103,18 @@ func (l *loop) runStandby() {
 
 // run is called by the goroutine that has the loop. It returns once another has it, or none ever will.
 func (l *loop) run() {
-	for !l.isStopped.Load() {
-		if !l.expectsInput || !spin.Until(SpinTimeout, l.checkForEvents) {
-			l.batch = l.poller.Poll(-1)
+	for !l.isStopped.Load() || l.poller.hasClaims() && !l.group.isClosed.Load() { // those may be on another loop's sockets
+		if !l.expectsInput || l.poller.hasClaims() || !spin.Until(SpinTimeout, l.checkForEvents) {
+			l.takeBatch(-1)
 		}
-		if l.expectsInput = false; len(l.batch) == 0 {
+		if l.expectsInput = false; len(l.batch) == 0 && !l.poller.hasClaims() {
 			continue
 		}
 		var job Job
 		job, l.expectsInput = l.processor.ProcessBatch(l.poller, l.batch)
-		switch {
+		switch l.poller.releaseBatch(); {
 		case job == nil:
-		case len(l.poller.requeued) > 0: // no event would wake a successor for those
+		case l.poller.hasClaims(): // no event would wake a successor for those
 			go job.Run()
 		case !l.runWhileVacant(job):
 			return
@@ -121,11 +122,12 @@ func (l *loop) run() {
 	}
 	l.processor.Close()
 	_ = l.standbyFile.Close()
-	close(l.done)
+	l.poller.Close()
+	l.group.running.Done()
 }
 
 func (l *loop) isBatchReady() bool {
-	l.batch = l.poller.Poll(0)
+	l.takeBatch(0)
 	return len(l.batch) > 0
 }
 
@@ -141,103 +143,10 @@ func (l *loop) runWhileVacant(job Job) bool {
 	return true
 }
 
-// stop returns once the loop has released its descriptors. It does not wait for jobs.
+// stop does not wait. It is called once.
 func (l *loop) stop() {
+	l.poller.mu.Lock() // keeps the loop from closing the poller first
+	defer l.poller.mu.Unlock()
 	l.isStopped.Store(true)
 	l.poller.stopWaiting()
-	<-l.done
-	l.poller.Close()
-}
-
-// sweepInterval is how often a Group looks for loops without sockets.
-const sweepInterval = 5 * time.Second
-
-// Group is a bounded number of loops. Each starts with its first socket, and stops soon after
-// its last, so that a burst of connections leaves no threads, rings and descriptors behind.
-type Group struct {
-	maxLoopCount int
-	newProcessor func() Processor
-
-	mu        sync.Mutex
-	loops     []*loop
-	sweeper   *time.Timer // pending while there are loops
-	isClosed  bool
-	turnCount int // of AddSocketInTurn
-}
-
-// NewGroup returns a Group whose loops each get a result of newProcessor.
-func NewGroup(maxLoopCount int, newProcessor func() Processor) *Group {
-	return &Group{maxLoopCount: maxLoopCount, newProcessor: newProcessor}
-}
-
-// AddSocket is Poller.AddSocket on the loop that has the fewest sockets.
-func (g *Group) AddSocket(descriptor int, owner any) (*Socket, error) {
-	return g.addSocket(descriptor, owner, false)
-}
-
-// AddSocketInTurn is AddSocket for a socket with the load of many. Once all loops run, they get such sockets in turn.
-func (g *Group) AddSocketInTurn(descriptor int, owner any) (*Socket, error) {
-	return g.addSocket(descriptor, owner, true)
-}
-
-func (g *Group) addSocket(descriptor int, owner any, isInTurn bool) (*Socket, error) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	selected, err := g.selectLoopLocked()
-	if err != nil {
-		unix.Close(descriptor)
-		return nil, err
-	}
-	if isInTurn && len(g.loops) == g.maxLoopCount {
-		g.turnCount++
-		selected = g.loops[g.turnCount%len(g.loops)]
-	}
-	return selected.poller.AddSocket(descriptor, owner)
-}
-
-func (g *Group) selectLoopLocked() (*loop, error) {
-	if g.isClosed {
-		return nil, net.ErrClosed
-	}
-	if len(g.loops) > 0 {
-		least := slices.MinFunc(g.loops, func(a, b *loop) int { return cmp.Compare(a.poller.getSocketCount(), b.poller.getSocketCount()) })
-		if len(g.loops) >= g.maxLoopCount || least.poller.getSocketCount() == 0 {
-			return least, nil
-		}
-	}
-	started, err := startLoop(g.newProcessor)
-	if err == nil {
-		if g.loops = append(g.loops, started); len(g.loops) == 1 {
-			g.sweeper = time.AfterFunc(sweepInterval, g.stopEmptyLoops)
-		}
-	}
-	return started, err
-}
-
-func (g *Group) stopEmptyLoops() {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.loops = slices.DeleteFunc(g.loops, func(l *loop) bool {
-		isEmpty := l.poller.getSocketCount() == 0
-		if isEmpty {
-			l.stop()
-		}
-		return isEmpty
-	})
-	if len(g.loops) > 0 {
-		g.sweeper.Reset(sweepInterval)
-	}
-}
-
-// Close stops the loops. It does not wait for jobs.
-func (g *Group) Close() {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	for _, l := range g.loops {
-		l.stop()
-	}
-	if g.sweeper != nil {
-		g.sweeper.Stop()
-	}
-	g.loops, g.isClosed = nil, true
 }

@@ -18,11 +18,12 @@ import (
 const MaxEventCount = 32
 
 const (
-	hangUpEvents = unix.EPOLLRDHUP | unix.EPOLLHUP | unix.EPOLLERR
-	wakeUpIndex  = -1
+	maxStolenCount = 4
+	hangUpEvents   = unix.EPOLLRDHUP | unix.EPOLLHUP | unix.EPOLLERR
+	wakeUpIndex    = -1
 )
 
-// Poller is an edge-triggered epoll instance. One goroutine at a time calls Poll and Requeue.
+// Poller is an edge-triggered epoll instance. One goroutine at a time calls its methods, except AddSocket.
 type Poller struct {
 	descriptor, wakeUpDescriptor int
 	// sockets is replaced when it grows. An event for an index that has been reused is only spurious.
@@ -32,10 +33,13 @@ type Poller struct {
 	mu          sync.Mutex
 	freeIndexes []int32
 	isClosed    bool
+	// stealMu is shared while another poller takes events from descriptor. That never waits for it. Close takes it before mu.
+	stealMu sync.RWMutex
 
 	events          [MaxEventCount]unix.EpollEvent
 	timeout         unix.Timespec
-	batch, requeued []*Socket
+	batch, requeued []*Socket // the poller has their claims
+	retainedCount   int       // its other claims
 }
 
 // NewPoller returns a Poller without sockets.
@@ -59,6 +63,8 @@ func NewPoller() (*Poller, error) {
 
 // Close does not close the sockets. No Poll may be running.
 func (p *Poller) Close() {
+	p.stealMu.Lock()
+	defer p.stealMu.Unlock()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.isClosed = true
@@ -129,22 +135,67 @@ func (p *Poller) removeSocket(s *Socket) {
 	p.freeIndexes = append(p.freeIndexes, s.index)
 }
 
-// Requeue puts a socket of the current batch, whose input was not consumed, into the next one.
-func (p *Poller) Requeue(s *Socket) { p.requeued = append(p.requeued, s) }
+// Requeue puts a claimed socket, whose input was not consumed, into the batch that follows its release. No Receive may come in between.
+func (p *Poller) Requeue(s *Socket) { s.claim.Store(claimedWithInput) }
 
-// Poll returns the sockets that may have input, each once, or none. The result is valid until the next
-// call. The caller must receive all input of each, or else call Requeue or Suspend. A negative timeout is infinite.
-func (p *Poller) Poll(timeout time.Duration) []*Socket {
+// RetainBatch keeps the claims of the current batch until a Release of each. Until then, Poll does not wait, and does not return them.
+func (p *Poller) RetainBatch() {
+	p.retainedCount += len(p.batch)
+	p.batch = p.batch[:0]
+}
+
+// Release ends the claim on a socket from RetainBatch, as the next Poll does for any other.
+func (p *Poller) Release(s *Socket) {
+	p.retainedCount--
+	p.releaseSocket(s)
+}
+
+func (p *Poller) releaseSocket(s *Socket) {
+	if !s.tryRelease() {
+		p.requeued = append(p.requeued, s)
+	}
+}
+
+// releaseBatch ends the current batch. It may be called repeatedly.
+func (p *Poller) releaseBatch() {
 	for _, s := range p.batch {
-		s.isQueued = false
+		p.releaseSocket(s)
 	}
 	clear(p.batch)
 	p.batch = p.batch[:0]
-	if len(p.requeued) > 0 {
+}
+
+// hasClaims follows releaseBatch. No event will report the input of those sockets.
+func (p *Poller) hasClaims() bool { return len(p.requeued)+p.retainedCount > 0 }
+
+// Poll claims and returns the sockets that may have input, each once, or none. The result is valid until the next
+// call. The caller must receive all input of each, or else call Requeue or Suspend. A negative timeout is infinite.
+func (p *Poller) Poll(timeout time.Duration) []*Socket {
+	if p.releaseBatch(); p.hasClaims() {
 		timeout = 0
 	}
-	events := p.waitForEvents(timeout)
-	sockets := *p.sockets.Load()
+	p.handleEvents(p, p.waitForEvents(p.descriptor, MaxEventCount, timeout))
+	for _, s := range p.requeued {
+		p.addToBatch(s)
+	}
+	clear(p.requeued)
+	p.requeued = p.requeued[:0]
+	return p.batch
+}
+
+// stealEvents is Poll(0) for a few sockets of victim. It follows a Poll that has returned none.
+func (p *Poller) stealEvents(victim *Poller) []*Socket {
+	if victim.stealMu.TryRLock() {
+		defer victim.stealMu.RUnlock()
+		if !victim.isClosed {
+			p.handleEvents(victim, p.waitForEvents(victim.descriptor, maxStolenCount, 0))
+		}
+	}
+	return p.batch
+}
+
+func (p *Poller) handleEvents(source *Poller, events []unix.EpollEvent) {
+	sockets := *source.sockets.Load()
 	for _, event := range events {
 		if event.Fd == wakeUpIndex {
 			continue
@@ -153,12 +204,6 @@ func (p *Poller) Poll(timeout time.Duration) []*Socket {
 			p.handleEvent(s, event.Events)
 		}
 	}
-	for _, s := range p.requeued {
-		p.enqueueSocket(s)
-	}
-	clear(p.requeued)
-	p.requeued = p.requeued[:0]
-	return p.batch
 }
 
 func (p *Poller) handleEvent(s *Socket, events uint32) {
@@ -168,28 +213,32 @@ func (p *Poller) handleEvent(s *Socket, events uint32) {
 	if events&(unix.EPOLLOUT|hangUpEvents) != 0 && s.isSenderWaiting.Load() {
 		s.wakeSender()
 	}
-	if events&(unix.EPOLLIN|hangUpEvents) != 0 {
-		p.enqueueSocket(s)
+	if events&(unix.EPOLLIN|hangUpEvents) != 0 && s.tryClaim() {
+		p.addToBatch(s)
 	}
 }
 
-func (p *Poller) enqueueSocket(s *Socket) {
-	if !s.isQueued && !s.isSuspended.Load() {
-		s.isQueued, p.batch = true, append(p.batch, s)
+// addToBatch takes a claimed socket, and releases it if it is suspended. Only the claim excludes a Suspend after that check.
+func (p *Poller) addToBatch(s *Socket) {
+	for s.isSuspended.Load() {
+		if s.tryRelease() {
+			return
+		}
 	}
+	p.batch = append(p.batch, s)
 }
 
-func (p *Poller) waitForEvents(timeout time.Duration) []unix.EpollEvent {
+func (p *Poller) waitForEvents(descriptor int, maxCount uintptr, timeout time.Duration) []unix.EpollEvent {
 	var count uintptr
 	var errno unix.Errno
 	if timeout == 0 {
-		count, _, errno = unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.descriptor), uintptr(unsafe.Pointer(&p.events)), MaxEventCount, 0, 0, 0)
+		count, _, errno = unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(descriptor), uintptr(unsafe.Pointer(&p.events)), maxCount, 0, 0, 0)
 	} else {
 		var limit *unix.Timespec
 		if timeout > 0 {
 			p.timeout, limit = unix.NsecToTimespec(int64(timeout)), &p.timeout
 		}
-		count, errno = blocking.Syscall6(unix.SYS_EPOLL_PWAIT2, uintptr(p.descriptor), uintptr(unsafe.Pointer(&p.events)), MaxEventCount, uintptr(unsafe.Pointer(limit)), 0, 0)
+		count, errno = blocking.Syscall6(unix.SYS_EPOLL_PWAIT2, uintptr(descriptor), uintptr(unsafe.Pointer(&p.events)), maxCount, uintptr(unsafe.Pointer(limit)), 0, 0)
 	}
 	switch {
 	case errno == 0:

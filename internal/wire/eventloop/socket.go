@@ -11,21 +11,49 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Socket is a non-blocking stream socket of a Poller. Its input belongs to the
-// poller's goroutine or, from Suspend to Resume, to another. Any one goroutine may send.
+// The values of Socket.claim.
+const (
+	unclaimed = iota
+	claimed
+	claimedWithInput // which the holder may not have received
+)
+
+// Socket is a non-blocking stream socket of a Poller. Its input belongs to the goroutine of the poller that
+// has claimed it, which may be another loop's, or from Suspend to Resume to another goroutine. Any one goroutine may send.
 type Socket struct {
 	Owner any // constant
 
 	poller     *Poller
 	descriptor int
-	index      int32 // in poller.sockets
-	isQueued   bool  // in the poller's current or next batch; the poller's goroutine owns it
+	index      int32         // in poller.sockets
+	claim      atomic.Uint32 // taken by the poller that reports the socket; only that poller resets it
 
 	// referenceCount counts the running system calls, plus one until Close. The descriptor is closed at zero.
 	referenceCount                   atomic.Int32
 	isClosed, isSuspended, hasHangUp atomic.Bool
 	isSenderWaiting                  atomic.Bool
 	mayBeWritable                    chan struct{} // has room for one
+}
+
+// tryClaim follows an event. After false, whoever has the claim gets the socket in a later batch.
+func (s *Socket) tryClaim() bool {
+	for {
+		if s.claim.CompareAndSwap(unclaimed, claimed) {
+			return true
+		}
+		if state := s.claim.Load(); state != unclaimed && s.claim.CompareAndSwap(state, claimedWithInput) {
+			return false
+		}
+	}
+}
+
+// tryRelease returns false, and keeps the claim, if input may be unread.
+func (s *Socket) tryRelease() bool {
+	if s.claim.CompareAndSwap(claimed, unclaimed) {
+		return true
+	}
+	s.claim.Store(claimed)
+	return false
 }
 
 func (s *Socket) acquireDescriptor() bool {
@@ -72,6 +100,9 @@ func (s *Socket) transfer(number uintptr, name string, buffer []byte) (int, erro
 
 // Receive returns unix.EAGAIN if nothing has arrived. If isDrained, the poller reports any further input, and the end of the stream.
 func (s *Socket) Receive(buffer []byte) (size int, isDrained bool, err error) {
+	if s.claim.Load() == claimedWithInput && !s.isSuspended.Load() { // this call receives it
+		s.claim.Store(claimed)
+	}
 	size, err = s.transfer(unix.SYS_RECVFROM, "recv", buffer)
 	if size == 0 && err == nil {
 		err = io.EOF
@@ -112,7 +143,7 @@ func (s *Socket) wakeSender() {
 	}
 }
 
-// Suspend makes the poller ignore the socket's input. Only the poller's goroutine may call it.
+// Suspend makes all pollers ignore the socket's input. Only the holder of its claim may call it.
 func (s *Socket) Suspend() {
 	s.isSuspended.Store(true)
 	_ = s.updateEvents() // Resume reports an error
