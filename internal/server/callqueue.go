@@ -8,6 +8,7 @@ import (
 
 	"nelmark.example/nelfs/internal/server/auth"
 	"nelmark.example/nelfs/internal/server/fairqueue"
+	"nelmark.example/nelfs/internal/sys/spin"
 	"nelmark.example/nelfs/internal/wire/eventloop"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -18,7 +19,7 @@ const maxReadCount, maxMutationCount = 256, 512
 // callQueue gives out the tokens with which a volume's reads, or its mutations, run. A call that waits for one has no
 // goroutine: Go's scheduler would give a loop one share among thousands of those (journal/bugs/loops-1.md).
 type callQueue struct {
-	mu        sync.Mutex // taken last, and never held while blocking
+	mu        spin.Mutex // taken last, and never held while blocking
 	tickets   fairqueue.Queue[*ticket]
 	capacity  int
 	regulator *depthRegulator // may be nil

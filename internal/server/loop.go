@@ -27,6 +27,8 @@ const (
 	maxRoundFrameCount = 4096
 	// minFullBatchSize requests end a batch. A call of a user who has no other waits for about one batch.
 	minFullBatchSize = 16
+	// maxJobYieldTime of a yield is taken to be the loop's own jobs. If it did not wait for those, they would use up the volume's tokens.
+	maxJobYieldTime = 2 * time.Millisecond
 	// requestCountStep requests are added to the server's count at a time, since each reply reads its cache line.
 	requestCountStep = 256
 )
@@ -105,7 +107,7 @@ func (p *processor) executeBatch(poller *eventloop.Poller) (job eventloop.Job, e
 
 // yieldToJobs lets started jobs run, which wait for this P unless another is idle. With further Ps for them, the kernel
 // would preempt lock holders, which halves the rate of misses (journal/event-loops.md). A yield also lets every other
-// goroutine run, so while connections wait, the loop keeps its P for as long as the latest yield has taken.
+// goroutine run, so while connections wait, the loop keeps its P for as long as the latest yield has exceeded maxJobYieldTime.
 func (p *processor) yieldToJobs() {
 	if !p.hasStartedJob {
 		return
@@ -116,7 +118,7 @@ func (p *processor) yieldToJobs() {
 	}
 	runtime.Gosched()
 	end := metrics.ReadClock()
-	p.hasStartedJob, p.nextYieldTime = false, end+(end-start)
+	p.hasStartedJob, p.nextYieldTime = false, end+(end-start)-maxJobYieldTime
 }
 
 // addJob starts the previous one.
@@ -225,6 +227,8 @@ func (p *processor) tryHandleFrame(c *connection, frame []byte, arrival time.Dur
 	t, isAdmitted := c.tryAdmitTask(request, frame, arrival, p.executor.call.SearchedDirectory)
 	if t != nil {
 		p.addJob(t)
+	} else if isAdmitted { // the calls that have the tokens may be waiting for this P
+		p.hasStartedJob = true
 	}
 	return isAdmitted
 }
