@@ -37,7 +37,9 @@ func (p *processor) serveLink(poller *eventloop.Poller, l *cacheLink) {
 			return
 		}
 		if err == nil && l.tryHandleRequest(p.executor) {
-			p.hasStartedJob, l.hasStartedJob = p.hasStartedJob || l.hasStartedJob, false
+			if l.hasStartedJob {
+				p.waitingJobCount, p.uncountedJobCount, l.hasStartedJob = p.waitingJobCount+1, p.uncountedJobCount+1, false
+			}
 			continue
 		}
 		if l.postponedCount++; err != nil {
@@ -46,7 +48,7 @@ func (p *processor) serveLink(poller *eventloop.Poller, l *cacheLink) {
 		} else if l.postponedCount > maxPostponedCount {
 			l.socket.Suspend()
 			l.jobs.Go(l.receiveUntilEmpty)
-			p.hasStartedJob = true
+			p.waitingJobCount++
 			return
 		}
 		break
@@ -102,7 +104,7 @@ func (l *cacheLink) readRequest() error {
 	}
 	l.request, l.postponedCount = request, 0
 	l.lastHeard.Store(int64(metrics.ReadClock()))
-	l.hub.server.requestCount.Add(1)
+	l.hub.server.load.requestCount.Add(1)
 	return nil
 }
 

@@ -29,7 +29,9 @@ const (
 	minFullBatchSize = 16
 	// maxJobYieldTime of a yield is taken to be the loop's own jobs. If it did not wait for those, they would use up the volume's tokens.
 	maxJobYieldTime = 2 * time.Millisecond
-	// requestCountStep requests are added to the server's count at a time, since each reply reads its cache line.
+	// maxUnawaitedJobCount jobs of a batch are left to the idle Ps of a read-bound server.
+	maxUnawaitedJobCount = 2
+	// requestCountStep requests are added to the server's count at a time, since all loops write that.
 	requestCountStep = 256
 )
 
@@ -38,15 +40,15 @@ const (
 //
 // A connection for which it would have to wait is suspended: a goroutine is its reader until its input is empty.
 type processor struct {
-	executor              *executor
-	ready                 fairqueue.Queue[*connection] // those with input that wait for a turn; the poller retains their sockets
-	turns                 []turn
-	frames                [][]byte // parts of input
-	input                 []byte
-	lastJob               eventloop.Job // of this batch; it has not started
-	hasStartedJob         bool          // since the latest yield
-	nextYieldTime         time.Duration
-	uncountedRequestCount int
+	executor                                 *executor
+	ready                                    fairqueue.Queue[*connection] // those with input that wait for a turn; the poller retains their sockets
+	turns                                    []turn
+	frames                                   [][]byte // parts of input
+	input                                    []byte
+	lastJob                                  eventloop.Job // of this batch; it has not started
+	waitingJobCount                          int           // started or queued since the latest yield
+	nextYieldTime                            time.Duration
+	uncountedRequestCount, uncountedJobCount int
 
 	// The request in execution borrows its strings from input, and the rest from these.
 	decoder codec.Codec
@@ -76,8 +78,10 @@ func (p *processor) ProcessBatch(poller *eventloop.Poller, sockets []*eventloop.
 
 func (p *processor) executeBatch(poller *eventloop.Poller) (job eventloop.Job, expectsInput bool) {
 	if p.uncountedRequestCount += len(p.frames); p.uncountedRequestCount >= requestCountStep {
-		p.executor.server.requestCount.Add(uint64(p.uncountedRequestCount))
-		p.uncountedRequestCount = 0
+		load := &p.executor.server.load
+		load.requestCount.Add(uint64(p.uncountedRequestCount))
+		load.jobCount.Add(uint64(p.uncountedJobCount))
+		p.uncountedRequestCount, p.uncountedJobCount = 0, 0
 	}
 	arrival := metrics.ReadClock()
 	p.executor.beginBatch()
@@ -93,23 +97,25 @@ func (p *processor) executeBatch(poller *eventloop.Poller) (job eventloop.Job, e
 	}
 	isAlone := len(p.turns) == 1
 	clear(p.turns)
+	isReadBound := p.executor.server.isReadBound.Load()
+	expectsInput = expectsInput || isReadBound
+	isSaturated := (p.lastJob != nil || expectsInput) && rpc.IsSaturated()
 	// A busy loop keeps its goroutine, whose successor might wait for a CPU.
-	if (p.lastJob != nil || expectsInput) && rpc.IsSaturated() {
-		expectsInput = false
+	if isSaturated || isReadBound || !isAlone {
 		p.addJob(nil)
-	} else if !isAlone {
-		p.addJob(nil)
+	}
+	if isReadBound && !isSaturated && p.waitingJobCount <= maxUnawaitedJobCount {
+		p.waitingJobCount = 0
 	}
 	p.yieldToJobs()
 	job, p.lastJob = p.lastJob, nil
-	return job, expectsInput
+	return job, expectsInput && !isSaturated
 }
 
-// yieldToJobs lets started jobs run, which wait for this P unless another is idle. With further Ps for them, the kernel
-// would preempt lock holders, which halves the rate of misses (journal/event-loops.md). A yield also lets every other
+// yieldToJobs lets started jobs run, which wait for this P unless another is idle. A yield also lets every other
 // goroutine run, so while connections wait, the loop keeps its P for as long as the latest yield has exceeded maxJobYieldTime.
 func (p *processor) yieldToJobs() {
-	if !p.hasStartedJob {
+	if p.waitingJobCount == 0 {
 		return
 	}
 	start := metrics.ReadClock()
@@ -118,14 +124,14 @@ func (p *processor) yieldToJobs() {
 	}
 	runtime.Gosched()
 	end := metrics.ReadClock()
-	p.hasStartedJob, p.nextYieldTime = false, end+(end-start)-maxJobYieldTime
+	p.waitingJobCount, p.nextYieldTime = 0, end+(end-start)-maxJobYieldTime
 }
 
 // addJob starts the previous one.
 func (p *processor) addJob(job eventloop.Job) {
 	if p.lastJob != nil {
 		go p.lastJob.Run()
-		p.hasStartedJob = true
+		p.waitingJobCount++
 	}
 	p.lastJob = job
 }
@@ -197,6 +203,7 @@ func (p *processor) executeTurn(t *turn, arrival time.Duration) (hasMore bool) {
 		}
 		c.socket.Suspend()
 		c.activeCalls.Add(1)
+		p.uncountedJobCount += max(len(frames), 1)
 		p.addJob(suspended)
 	}
 	return false
@@ -225,10 +232,10 @@ func (p *processor) tryHandleFrame(c *connection, frame []byte, arrival time.Dur
 		return false
 	}
 	t, isAdmitted := c.tryAdmitTask(request, frame, arrival, p.executor.call.SearchedDirectory)
-	if t != nil {
+	if p.uncountedJobCount++; t != nil {
 		p.addJob(t)
 	} else if isAdmitted { // the calls that have the tokens may be waiting for this P
-		p.hasStartedJob = true
+		p.waitingJobCount++
 	}
 	return isAdmitted
 }

@@ -6,7 +6,12 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sys/cpu"
+
+	"nelmark.example/nelfs/internal/sys/blocking"
 )
 
 // loopCount is the CPUs that the process may use.
@@ -21,28 +26,64 @@ const (
 	minGCPercent, maxGCPercent = 100, 800
 )
 
-// TuneRuntime adapts Go's collector to s, until ctx ends. It is for a process that only serves.
+// A server is read-bound while each loop gets minReadBoundRate requests a second, and at most one in minRequestsPerJob needs a
+// goroutine. That ends at half of either. A loop then never waits for a P, since there are two for each CPU, and it polls
+// instead of sleeping. With more jobs, the kernel would preempt lock holders on those Ps. See journal/tail-latency.md.
+const minReadBoundRate, minRequestsPerJob = 6000, 32
+
+// loadCounters are what the loops have received and started in the current second.
+type loadCounters struct {
+	_                      cpu.CacheLinePad
+	requestCount, jobCount atomic.Uint64
+	_                      cpu.CacheLinePad
+}
+
+// TuneRuntime adapts Go's collector and scheduler to the load of s, until ctx ends. It is for a process that only serves.
 func (s *Server) TuneRuntime(ctx context.Context) {
-	if os.Getenv("GOGC") == "" {
-		go s.paceCollector(ctx)
+	go func() {
+		percent := minGCPercent
+		for ticks := time.Tick(time.Second); ; {
+			select {
+			case <-ticks:
+			case <-ctx.Done():
+				return
+			}
+			requestRate, jobRate := s.load.requestCount.Swap(0), s.load.jobCount.Swap(0)
+			if os.Getenv("GOGC") == "" {
+				percent = paceCollector(requestRate, percent)
+			}
+			s.setReadBound(isReadBound(requestRate/uint64(loopCount), jobRate/uint64(loopCount), s.isReadBound.Load()))
+		}
+	}()
+}
+
+// isReadBound takes the rates of one loop.
+func isReadBound(requestRate, jobRate uint64, wasReadBound bool) bool {
+	if wasReadBound {
+		requestRate *= 2
+	}
+	return requestRate >= max(minReadBoundRate, minRequestsPerJob*jobRate)
+}
+
+func (s *Server) setReadBound(isReadBound bool) {
+	switch wasReadBound := s.isReadBound.Swap(isReadBound); {
+	case isReadBound && !wasReadBound:
+		blocking.SetProcessorCount(2 * loopCount)
+	case wasReadBound && !isReadBound:
+		blocking.SetProcessorCount(loopCount)
 	}
 }
 
-func (s *Server) paceCollector(ctx context.Context) {
-	liveSize, percent := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}, minGCPercent
-	for ticks := time.Tick(time.Second); ; {
-		select {
-		case <-ticks:
-		case <-ctx.Done():
-			return
-		}
-		metrics.Read(liveSize)
-		// A change stops the world, so small ones are not made.
-		if target := computeGCPercent(s.requestCount.Swap(0), liveSize[0].Value.Uint64()); target > percent*3/2 || target < percent*2/3 || target == minGCPercent && percent != target {
-			percent = target
-			debug.SetGCPercent(percent)
-		}
+// paceCollector returns the new GOGC.
+func paceCollector(requestRate uint64, percent int) int {
+	liveSize := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(liveSize)
+	// A change stops the world, so small ones are not made.
+	if target := computeGCPercent(requestRate, liveSize[0].Value.Uint64()); target > percent*3/2 || target < percent*2/3 || target == minGCPercent && percent != target {
+		debug.SetGCPercent(target)
+		return target
 	}
+	return percent
 }
 
 func computeGCPercent(requestRate, liveSize uint64) int {

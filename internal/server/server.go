@@ -69,8 +69,9 @@ type Server struct {
 	socketCount            atomic.Int64 // running calls of serveTLS
 	waitingDescriptorCount atomic.Int64 // see task.exchangeToken
 	loops                  *eventloop.Group
-	streamExecutors        sync.Pool     // see tryAnswerOnStream
-	requestCount           atomic.Uint64 // that the loops have received; see paceCollector
+	streamExecutors        sync.Pool // see tryAnswerOnStream
+	load                   loadCounters
+	isReadBound            atomic.Bool // see minReadBoundRate
 	secondaries            secondaryBudget
 
 	// mu guards volumes and findRights, and orders each WaitGroup's Add before its Wait.

@@ -12,7 +12,6 @@ package blocking
 
 import (
 	"runtime"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -25,13 +24,23 @@ import (
 )
 
 var (
-	holderCount atomic.Int32 // sleepers that have kept their P
-	// getMaxHolderCount is first called after the process has set GOMAXPROCS.
-	getMaxHolderCount = sync.OnceValue(func() int32 {
-		count := runtime.GOMAXPROCS(0)
-		return int32(max(count/2, count-2*runtime.NumCPU()))
-	})
+	holderCount    atomic.Int32 // sleepers that have kept their P
+	processorCount atomic.Int32 // GOMAXPROCS, or zero before the first sleep
 )
+
+// SetProcessorCount sets GOMAXPROCS in a process that may have called Syscall6. It stops the world.
+func SetProcessorCount(count int) {
+	runtime.GOMAXPROCS(count)
+	processorCount.Store(int32(count))
+}
+
+func getMaxHolderCount() int32 {
+	if processorCount.Load() == 0 {
+		processorCount.CompareAndSwap(0, int32(runtime.GOMAXPROCS(0)))
+	}
+	count := processorCount.Load()
+	return max(count/2, count-2*int32(runtime.NumCPU()))
+}
 
 // Sleeps are frequent from minFrequentCount in a period, until the end of the next period.
 const (

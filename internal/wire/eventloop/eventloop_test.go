@@ -4,6 +4,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -187,4 +188,129 @@ func TestSenderWaitsForRoomUntilClose(t *testing.T) {
 	require.NoError(t, err)
 	socket.Close()
 	require.ErrorIs(t, <-result, net.ErrClosed)
+}
+
+func TestSocketIsClaimedByOnePollerAtATime(t *testing.T) {
+	owner, thief := newTestPoller(t), newTestPoller(t)
+	socket, peer := connectSocket(t, owner.AddSocket)
+	sendByte(t, peer, 0)
+	require.Equal(t, []*Socket{socket}, thief.stealEvents(owner))
+	thief.RetainBatch()
+	_, _, err := socket.Receive(make([]byte, 8))
+	require.NoError(t, err)
+
+	sendByte(t, peer, 0)
+	require.Empty(t, owner.Poll(0))
+	require.Empty(t, thief.Poll(-1), "it does not wait while it retains a socket")
+	thief.Release(socket)
+	require.Equal(t, []*Socket{socket}, thief.Poll(-1), "the owner has taken the only event for the second byte")
+	require.Empty(t, thief.Poll(0))
+
+	sendByte(t, peer, 0)
+	require.Equal(t, []*Socket{socket}, owner.Poll(0))
+}
+
+func TestEventOfSocketThatWasSuspendedMeanwhileIsIgnored(t *testing.T) {
+	owner, thief := newTestPoller(t), newTestPoller(t)
+	socket, peer := connectSocket(t, owner.AddSocket)
+	sendByte(t, peer, 0)
+	require.Len(t, owner.Poll(0), 1)
+	sendByte(t, peer, 0)
+	events := thief.waitForEvents(owner.descriptor, 1, 0)
+	require.Len(t, events, 1)
+	socket.Suspend()
+	owner.releaseBatch()
+	thief.handleEvents(owner, events)
+	require.Empty(t, thief.batch)
+	require.NoError(t, socket.Resume())
+	require.Equal(t, []*Socket{socket}, owner.Poll(0))
+}
+
+// stallingProcessor echoes each byte. It calls stall before it echoes any but zero, as if its loop had lost its CPU.
+type stallingProcessor struct{ stall func() }
+
+func (stallingProcessor) Close() {}
+
+func (p stallingProcessor) ProcessBatch(_ *Poller, sockets []*Socket) (job Job, expectsInput bool) {
+	for _, socket := range sockets {
+		data := make([]byte, 1)
+		if size, _, _ := socket.Receive(data); size > 0 {
+			if data[0] != 0 {
+				p.stall()
+			}
+			_, _ = socket.Send(data)
+		}
+	}
+	return nil, false
+}
+
+func TestOtherLoopServesTheSocketsOfAStalledOne(t *testing.T) {
+	stalled, released := make(chan struct{}), make(chan struct{})
+	defer close(released)
+	group := NewGroup(2, func() Processor {
+		return stallingProcessor{func() {
+			close(stalled)
+			<-released
+		}}
+	})
+	t.Cleanup(group.Close)
+	peersByPoller := map[*Poller][]*os.File{}
+	for range 4 {
+		socket, peer := connectSocket(t, group.AddSocket)
+		peersByPoller[socket.poller] = append(peersByPoller[socket.poller], peer)
+	}
+	// Either loop may take this byte. So one of the other sockets belongs to the stalled loop, and one to the running loop.
+	sendByte(t, peersByPoller[group.loops[0].poller][0], 1)
+	<-stalled
+	var clients errgroup.Group
+	var answeredCount atomic.Int32
+	for _, peers := range peersByPoller {
+		clients.Go(func() error {
+			err := exchangeByte(peers[1], 0)
+			for answeredCount.Add(1); err == nil && answeredCount.Load() < 2; { // a loop looks at the others after each batch
+				err = exchangeByte(peers[1], 0)
+			}
+			return err
+		})
+	}
+	require.NoError(t, clients.Wait())
+}
+
+// retainingProcessor retains its batch until release is closed, and then echoes a byte.
+type retainingProcessor struct {
+	release  chan struct{}
+	retained []*Socket
+}
+
+func (*retainingProcessor) Close() {}
+
+func (p *retainingProcessor) ProcessBatch(poller *Poller, sockets []*Socket) (job Job, expectsInput bool) {
+	if len(p.retained) == 0 {
+		p.retained = slices.Clone(sockets)
+		poller.RetainBatch()
+		p.release <- struct{}{}
+		<-p.release
+		return nil, false
+	}
+	for _, socket := range p.retained {
+		_, _ = socket.Send([]byte{0})
+		poller.Release(socket)
+	}
+	return nil, false
+}
+
+func TestStoppedLoopFinishesTheSocketsThatItHasClaimed(t *testing.T) {
+	release := make(chan struct{})
+	group := NewGroup(1, func() Processor { return &retainingProcessor{release: release} })
+	t.Cleanup(group.Close)
+	_, peer := connectSocket(t, group.AddSocket)
+	sendByte(t, peer, 0)
+	<-release
+	group.mu.Lock()
+	group.loops[0].stop() // as if the socket were another loop's
+	group.setLoopsLocked(nil)
+	group.mu.Unlock()
+	close(release)
+	_, err := peer.Read(make([]byte, 1))
+	require.NoError(t, err)
 }
