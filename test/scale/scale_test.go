@@ -5,7 +5,6 @@ package scale_test
 
 import (
 	"context"
-	"errors"
 	"flag"
 	"fmt"
 	"log/slog"
@@ -16,8 +15,10 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
+	"unsafe"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -181,24 +182,26 @@ func (h *harness) connectFleetTo(server int, tree *loadgen.Tree, clientCount int
 	return fleet
 }
 
-func findTCPSocket(connection net.Conn) net.Conn {
-	if layer, ok := connection.(interface{ NetConn() net.Conn }); ok {
-		return findTCPSocket(layer.NetConn())
+// findTCPSocket returns the outermost layer that has the descriptor. The client moves that out of the net.TCPConn.
+func findTCPSocket(connection net.Conn) syscall.Conn {
+	if socket, hasDescriptor := connection.(syscall.Conn); hasDescriptor {
+		return socket
 	}
-	return connection
+	return findTCPSocket(connection.(interface{ NetConn() net.Conn }).NetConn())
 }
 
-// resetConnections sends RST on the connections of the first count sessions.
+// resetConnections sends RST on the connections of the first count sessions. It skips those that a client has closed
+// after a silence of the server.
 func (h *harness) resetConnections(count int) {
 	for index := range count {
-		value, _ := h.sockets.Load(index)
-		socket := value.(interface {
-			SetLinger(seconds int) error
-			Close() error
+		socket, _ := h.sockets.Load(index)
+		raw, err := socket.(syscall.Conn).SyscallConn()
+		require.NoError(h.t, err)
+		_ = raw.Control(func(descriptor uintptr) { // fails only after Close
+			address := unix.RawSockaddr{Family: unix.AF_UNSPEC} // see tcp_disconnect in Linux
+			_, _, errno := unix.Syscall(unix.SYS_CONNECT, descriptor, uintptr(unsafe.Pointer(&address)), unsafe.Sizeof(address))
+			require.Zero(h.t, errno)
 		})
-		if err := errors.Join(socket.SetLinger(0), socket.Close()); err != nil {
-			require.ErrorIs(h.t, err, net.ErrClosed) // the client gave up on the silent server first
-		}
 	}
 }
 
