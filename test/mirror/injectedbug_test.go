@@ -72,8 +72,8 @@ var injectedBugs = map[string]struct {
 		replicaTests + "-run=FindsForeign", differs,
 	},
 	"the log explains any ctime": {
-		injectedbug.Bug{Original: "attributes.ChangeTime.Compare(crashTime) <= 0", Replacement: "crashTime.Seconds >= 0"},
-		replicaTests + "-run=FindsForeign", differs,
+		injectedbug.Bug{Original: "attributes.Mode != 0 && isWatched {", Replacement: "attributes.Mode != 0 && (isWatched || attributes.Size > 64<<10) {"},
+		replicaTests + "-run=JustBeforeACrash", differs,
 	},
 	"a recovery does not journal the log": {
 		injectedbug.Bug{Original: "v.journal.AddIntent(in, created, position)", Replacement: ""},
