@@ -257,3 +257,8 @@ The load takes 111 calls instead of 174, since a symlink no longer costs one. Th
 
 **The question.** With caches, what do a mount, a cache and the two busy primaries spend their CPU time on, and what do they wait for, when 4,000 mounts run the job?
 Each earlier run says only how busy they were. One machine cannot say: batch sizes, queues and wake-ups all depend on the number of mounts and on the round trip.
+
+## Capacity against the number of caches
+
+**The question.** Do one volume's calls and bytes reach 80% of linear with 16 caches, and what gives first? And how much do runs of calls to one cache gain when the caches' links are full?
+One machine cannot say: 16 caches leave it too few CPUs for their clients, and its vCPUs share cores. The cluster has 17 servers, and enough workstations to stay partly idle.

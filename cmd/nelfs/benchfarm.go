@@ -43,6 +43,8 @@ A failed call or a wrong result ends the command with 1, and keeps the logs.`,
 	flags.IntVar(&options.ServerCount, "servers", 5, "servers on this machine; those after the fifth have no volume")
 	flags.IntVar(&options.ReplicaCount, "replicas", 2, "copies of the largest show: 1, or 2 with failover")
 	flags.StringVar(&options.Caches, "caches", "", "the `servers` that may cache each volume, as for \"nelfs volume set\"")
+	flags.IntSliceVar(&options.CacheCounts, "capacity", nil, "after the job, saturate one volume with each of these comma-separated `numbers` of caches")
+	flags.DurationVar(&options.CapacityDuration, "capacity-duration", 3*time.Second, "duration of each measurement of --capacity, and of its warm-up")
 	flags.StringSliceVar(&options.ServerHosts, "server-hosts", nil, "comma-separated `HOST[:PORT]` of each server; those after the fifth have no volume")
 	flags.StringSliceVar(&options.WorkstationHosts, "workstation-hosts", nil, "comma-separated `names` of the workstations")
 	flags.StringVar(&options.Host, "host", "", "the `element` of those lists that this process is (default: the host name)")

@@ -63,7 +63,7 @@ func (i installation) requireNoMounts(t *testing.T) {
 
 func TestOneMachineWithKilledPrimary(t *testing.T) {
 	installed := install(t)
-	run := installed.runFarm(t, "--servers", "3", "--mounts", "4", "--frames", "5", "--fault", "kill", "--fault-duration", "0s", "--json")
+	run := installed.runFarm(t, "--servers", "3", "--mounts", "4", "--frames", "5", "--fault", "kill", "--fault-duration", "0s", "--capacity", "0,2", "--capacity-duration", "50ms", "--json")
 	require.Zero(t, run.exitCode, run.stderr)
 	require.Contains(t, run.stderr, "Every result was right.")
 	installed.requireNoMounts(t)
@@ -89,6 +89,10 @@ func TestOneMachineWithKilledPrimary(t *testing.T) {
 	require.Greater(t, publish.Calls.WrittenSize, float64(5*128<<10))
 	require.EqualValues(t, 4*5*2, publish.Latencies["append"].Count)
 	require.Equal(t, "server1", publish.Fault.Server)
+	require.Len(t, measured.Capacities, 8)
+	require.Equal(t, 2, measured.Capacities[5].CacheCount)
+	require.Equal(t, "stat/s", measured.Capacities[5].Unit)
+	require.Positive(t, measured.Capacities[5].BareRate)
 }
 
 func TestRollingRestartFailsNoCall(t *testing.T) {

@@ -36,14 +36,15 @@ func (c counters) subtract(earlier counters) counters {
 func readAllCounters(ctx context.Context, nodes []localcluster.Node) ([]counters, error) {
 	all := make([]counters, len(nodes))
 	return all, forEach(ctx, nodes, func(index int, node localcluster.Node) (err error) {
-		if all[index], err = readCounters(ctx, node.GetMetricsAddress()); err != nil {
+		if all[index], err = readCounters(ctx, node.GetMetricsAddress(), "nelfs_mount_", "nelfs_server_", "nelfs_cache_"); err != nil {
 			return fmt.Errorf("read the metrics of %s (see %s): %w", node.GetName(), node.GetLogPath(), err)
 		}
 		return nil
 	})
 }
 
-func readCounters(ctx context.Context, address string) (counted counters, _ error) {
+// readCounters sums the metrics with the given prefixes.
+func readCounters(ctx context.Context, address string, prefixes ...string) (counted counters, _ error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+"/metrics", nil)
 	if err != nil {
 		return counted, err
@@ -55,7 +56,7 @@ func readCounters(ctx context.Context, address string) (counted counters, _ erro
 	defer response.Body.Close()
 	parser := expfmt.NewTextParser(model.UTF8Validation)
 	families, err := parser.TextToMetricFamilies(response.Body)
-	for _, prefix := range []string{"nelfs_mount_", "nelfs_server_", "nelfs_cache_"} {
+	for _, prefix := range prefixes {
 		sumCounters := func(name string) (sum float64) {
 			for _, metric := range families[prefix+name].GetMetric() {
 				sum += metric.GetCounter().GetValue()

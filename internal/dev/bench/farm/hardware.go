@@ -27,16 +27,26 @@ type hostHardware struct {
 	RoundTrip time.Duration // on a workstation, to the first server
 }
 
+// serveProbes makes a server answer bare requests until stop.
+func (h *host) serveProbes() (stop func(), _ error) {
+	if !h.isServer() {
+		return func() {}, nil
+	}
+	listener, err := tls.Listen("tcp", h.getListenAddress(probePortOffset), h.tlsConfig)
+	if err != nil {
+		return nil, err
+	}
+	go bare.Serve(listener)
+	return func() { _ = listener.Close() }, nil
+}
+
 // measureHardware sets h.report.Hardware on every host.
 func (h *host) measureHardware(ctx context.Context) error {
-	if h.isServer() {
-		listener, err := tls.Listen("tcp", h.getListenAddress(probePortOffset), h.tlsConfig)
-		if err != nil {
-			return err
-		}
-		defer listener.Close()
-		go bare.Serve(listener)
+	stopProbes, err := h.serveProbes()
+	if err != nil {
+		return err
 	}
+	defer stopProbes()
 	if err := h.member.Wait(); err != nil {
 		return err
 	}

@@ -195,6 +195,7 @@ func (h *host) run(ctx context.Context) ([]string, error) {
 		{"starting the workers", h.runPhases},
 		{"checking the results", h.checkResults},
 		{"measuring the hardware again", h.finishReport},
+		{"measuring any capacities", h.measureCapacities},
 	} {
 		if err := h.member.Wait(); err != nil {
 			return nil, err

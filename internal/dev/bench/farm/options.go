@@ -40,7 +40,7 @@ const (
 	maxSize       = 1000
 	minSecretSize = 16
 	// runFormat changes with the sequence of barriers or the values that hosts exchange.
-	runFormat = 3
+	runFormat = 4
 )
 
 // Settings must be equal on all hosts of a run.
@@ -55,6 +55,9 @@ type Settings struct {
 	Interface                     string
 	ProbeDuration                 time.Duration
 	Caches                        string // for `nelfs volume set`; empty leaves the default
+	// CacheCounts has the numbers of caches with which the capacity of a volume is measured after the job.
+	CacheCounts      []int
+	CapacityDuration time.Duration
 
 	Fault, FaultPhase, FaultVolume string
 	FaultServer                    string // if not empty, it replaces FaultVolume's primary
@@ -105,6 +108,12 @@ func (o *Options) validate() error {
 		checkRange("the number of --phases", len(o.Phases), 1, len(workload.Phases)))
 	for _, phase := range o.Phases {
 		errs = append(errs, checkChoice("--phases", phase, workload.Phases...))
+	}
+	for _, count := range o.CacheCounts {
+		errs = append(errs, checkRange("--capacity", count, 0, o.ServerCount-1))
+	}
+	if len(o.CacheCounts) > 0 && o.CapacityDuration <= 0 {
+		errs = append(errs, fmt.Errorf("expected a positive --capacity-duration, got %v", o.CapacityDuration))
 	}
 	if o.ReplicaCount > 1 && o.ServerCount < config.CoordinatorCount {
 		errs = append(errs, fmt.Errorf("a mirrored show needs %d servers, got %d; pass --replicas 1", config.CoordinatorCount, o.ServerCount))

@@ -18,7 +18,8 @@ type Report struct {
 	Hardware    Hardware `json:"hardware"`
 	Phases      []Phase  `json:"phases"`
 	// Total sums the phases, each of which starts when the previous one's last worker has finished.
-	Total Times `json:"total"`
+	Total      Times      `json:"total"`
+	Capacities []Capacity `json:"capacities,omitempty"`
 	// Failures has the first few failed calls and wrong results of each host.
 	Failures []string `json:"failures"`
 }

@@ -20,10 +20,13 @@ func (r *Report) WriteTable(output io.Writer) error {
 	var text bytes.Buffer
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, r.Description)
-	for _, writeSection := range []func(io.Writer){r.writeHardware, r.writeTimes, r.writeWorkers, r.writeLatencies, r.writeHosts, r.writeTails, r.writeVerdict} {
+	for _, writeSection := range []func(io.Writer){r.writeHardware, r.writeTimes, r.writeWorkers, r.writeLatencies, r.writeHosts, r.writeTails} {
 		fmt.Fprintln(table)
 		writeSection(table)
 	}
+	r.writeCapacities(table)
+	fmt.Fprintln(table)
+	r.writeVerdict(table)
 	_ = table.Flush() // A buffer never fails.
 	_, err := text.WriteTo(output)
 	return err

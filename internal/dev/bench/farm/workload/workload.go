@@ -87,7 +87,7 @@ func getGroupID(worker int) uint32 { return uint32(firstID + showPattern[worker%
 
 // FormatAccounts returns the passwd and group files of the servers.
 func FormatAccounts() (passwd, group []byte) {
-	passwd, group = []byte("root:x:0:0::/:/bin/false\n"), []byte("root:x:0:\n")
+	passwd, group = []byte("root:x:0:0::/:/bin/false\nnobody:x:65534:65534::/:/bin/false\n"), []byte("root:x:0:\n")
 	members := map[string][]string{}
 	for user := range userCount {
 		passwd = fmt.Appendf(passwd, "artist%d:x:%d:%d::/:/bin/false\n", user, getUserID(user), getGroupID(user))
