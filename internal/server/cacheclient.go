@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"nelmark.example/nelfs/internal/cluster/config"
+	"nelmark.example/nelfs/internal/state/hold"
 	"nelmark.example/nelfs/internal/storage/readpath"
 	"nelmark.example/nelfs/internal/storage/volume"
 	"nelmark.example/nelfs/internal/wire/cachewire"
@@ -15,7 +16,8 @@ import (
 // cacheClient is a main connection that a cache has attached.
 type cacheClient struct {
 	main         *connection
-	stopNotice   func() bool // of the connection's end
+	account      *hold.Account // of main; a validation would miss the CPU cache twice more to reach it
+	stopNotice   func() bool   // of the connection's end
 	forwardCount atomic.Int32
 }
 
@@ -39,7 +41,7 @@ func (l *cacheLink) attachClient(request *cachewire.Request) {
 	id := peer.lastClientID
 	response.Client = cachewire.Client{ID: id, Session: main.link.Session.ID, IsRootHost: main.rights.IsRoot, HostKey: served.DeriveHostKey(main.host)}
 	stream.Enqueue(response)
-	peer.clients[id] = &cacheClient{main: main, stopNotice: context.AfterFunc(main.ctx, func() {
+	peer.clients[id] = &cacheClient{main: main, account: main.link.Account, stopNotice: context.AfterFunc(main.ctx, func() {
 		peer.removeClient(id)
 		stream.Send(&cachewire.Response{Kind: cachewire.KindDetach, Client: cachewire.Client{ID: id}})
 	})}

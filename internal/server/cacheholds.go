@@ -45,7 +45,7 @@ func (c *cachedCalls) grantHolds(account *hold.Account, id protocol.CacheCall, f
 	slot := c.restartLocked(account, id)
 	if slot != nil {
 		slot.file, slot.holds = file, holds
-		account.Grant(file, holds)
+		account.GrantRepeatedly(file, holds)
 	}
 	return slot != nil
 }

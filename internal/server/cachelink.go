@@ -44,10 +44,10 @@ type cacheLink struct {
 	postponedCount int                // the loop's turns that have not handled request
 	hasStartedJob  bool
 	// These spare a validation every allocation.
-	decoder            codec.Codec
-	validation         cachewire.Request
-	result             cachewire.Response
-	checkedConnections []*connection // the main connection of each check, or nil
+	decoder        codec.Codec
+	validation     cachewire.Request
+	result         cachewire.Response
+	checkedClients []checkedClient // one for each check
 }
 
 // ServeCacheLink serves a link from the server host, which is authenticated, until it ends.

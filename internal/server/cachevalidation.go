@@ -1,6 +1,7 @@
 package server
 
 import (
+	"nelmark.example/nelfs/internal/state/hold"
 	"nelmark.example/nelfs/internal/state/identity"
 	"nelmark.example/nelfs/internal/wire/cachewire"
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -55,51 +56,60 @@ func (l *cacheLink) finishValidation(isComplete bool) {
 	l.stream.Enqueue(&l.result)
 }
 
-// prepareChecks does what precedes the read of the feed. It fills checkedConnections and the results.
+// prepareChecks does what precedes the read of the feed. It fills checkedClients and the results.
 func (l *cacheLink) prepareChecks(checks []cachewire.Check) {
 	result := &l.result.Validation
-	result.Results, l.checkedConnections = result.Results[:0], l.checkedConnections[:0]
+	result.Results, l.checkedClients = result.Results[:0], l.checkedClients[:0]
 	if len(checks) == 0 {
 		return
 	}
 	users := l.hub.server.options.Identity.TakeSnapshot()
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	for index := range checks {
-		var main *connection
-		checked := cachewire.CheckResult{Verdict: cachewire.VerdictEnded}
+	for index := range checks { // without a locked instruction in this loop, its cache misses overlap
+		var checked checkedClient
 		if client := l.clients[checks[index].Client]; client != nil {
-			main = client.main
-			checked = main.prepareCheck(&checks[index], &users)
+			checked = checkedClient{client.main, client.account, checks[index].Holds != 0 && client.account.IsFull()}
 		}
-		result.Results, l.checkedConnections = append(result.Results, checked), append(l.checkedConnections, main)
+		l.checkedClients = append(l.checkedClients, checked)
+	}
+	for index, client := range l.checkedClients {
+		result.Results = append(result.Results, client.prepareCheck(&checks[index], &users))
 	}
 }
 
-func (c *connection) prepareCheck(check *cachewire.Check, users *identity.Snapshot) cachewire.CheckResult {
+// checkedClient is the client of a check. Its zero value has ended.
+type checkedClient struct {
+	main    *connection
+	account *hold.Account
+	isFull  bool // the check has holds, and account has no room for them
+}
+
+func (c checkedClient) prepareCheck(check *cachewire.Check, users *identity.Snapshot) cachewire.CheckResult {
 	switch {
+	case c.main == nil:
+		return cachewire.CheckResult{Verdict: cachewire.VerdictEnded}
 	case check.AccountVersion != 0 && check.AccountVersion != users.GetAccountVersion(check.UID):
 		return cachewire.CheckResult{Verdict: cachewire.VerdictStaleAccount}
 	case check.Holds != 0 && !c.grantCheckedHolds(check): // any other check writes no shared memory
 		return cachewire.CheckResult{Verdict: cachewire.VerdictRefused}
 	case check.NeedsDataVersion: // It advances only after the feed has the change.
-		return cachewire.CheckResult{Verdict: cachewire.VerdictValid, DataVersion: c.volume.GetFiller().GetDataVersion(check.File)}
+		return cachewire.CheckResult{Verdict: cachewire.VerdictValid, DataVersion: c.main.volume.GetFiller().GetDataVersion(check.File)}
 	}
 	return cachewire.CheckResult{Verdict: cachewire.VerdictValid}
 }
 
-func (c *connection) grantCheckedHolds(check *cachewire.Check) bool {
-	account := c.link.Account
-	isUnlogged := check.Holds&protocol.HoldPages != 0 && !c.link.Session.HasHadPages.Load() // a restart would not wait for the pages
-	return check.Holds&^validatedHolds == 0 && !isUnlogged && !account.IsFull() &&
-		c.cachedCalls.grantHolds(account, protocol.CacheCall{Slot: check.Slot, Tag: check.Tag}, check.File, check.Holds)
+func (c checkedClient) grantCheckedHolds(check *cachewire.Check) bool {
+	isUnlogged := check.Holds&protocol.HoldPages != 0 && !c.main.link.Session.HasHadPages.Load() // a restart would not wait for the pages
+	return check.Holds&^validatedHolds == 0 && !isUnlogged && !c.isFull &&
+		c.main.cachedCalls.grantHolds(c.account, protocol.CacheCall{Slot: check.Slot, Tag: check.Tag}, check.File, check.Holds)
 }
 
 // finishChecks does what follows the read of the feed.
 func (l *cacheLink) finishChecks(isComplete bool) {
 	var validCount uint64
-	for index, main := range l.checkedConnections {
-		switch checked := &l.result.Validation.Results[index]; {
+	for index, client := range l.checkedClients {
+		switch checked, main := &l.result.Validation.Results[index], client.main; {
 		case checked.Verdict != cachewire.VerdictValid:
 		case main.ctx.Err() != nil:
 			checked.Verdict = cachewire.VerdictEnded
@@ -112,7 +122,7 @@ func (l *cacheLink) finishChecks(isComplete bool) {
 			}
 		}
 	}
-	clear(l.checkedConnections)
+	clear(l.checkedClients)
 	l.hub.validatedCount.Add(validCount)
 }
 

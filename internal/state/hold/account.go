@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"nelmark.example/nelfs/internal/sys/spin"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -19,6 +20,17 @@ type Account struct {
 	sendRecall func(*protocol.Recall)
 	count      atomic.Int64
 	isClosed   atomic.Bool
+
+	repeatMu spin.Mutex // guards repeated, and is held during each release
+	repeated repeatedGrant
+}
+
+// repeatedGrant is the latest grant of GrantRepeatedly. The table has those holds, so further ones need only be counted. That keeps
+// all caches' opens of one file off its shards. A release of the file first adds count to the table, and ends the repeatedGrant.
+type repeatedGrant struct {
+	file  protocol.FileID
+	kinds protocol.HoldSet
+	count uint32 // beyond those in the table
 }
 
 // OpenAccount starts the account of a new connection, or returns nil if session
@@ -59,19 +71,41 @@ func (a *Account) FindOthers(file protocol.FileID, kind protocol.HoldSet) []uint
 func (a *Account) IsFull() bool { return a.count.Load() >= MaxCount }
 
 // Grant adds one hold of each of kinds on file.
-func (a *Account) Grant(file protocol.FileID, kinds protocol.HoldSet) {
+func (a *Account) Grant(file protocol.FileID, kinds protocol.HoldSet) { a.grantTimes(file, kinds, 1) }
+
+func (a *Account) grantTimes(file protocol.FileID, kinds protocol.HoldSet, count uint32) {
 	for kind := protocol.HoldReference; kind <= protocol.HoldRead; kind <<= 1 {
 		if kinds&kind != 0 {
-			a.addHold(makeKey(file, kind), true)
+			a.addHold(makeKey(file, kind), count, true)
 		}
 	}
+}
+
+// GrantRepeatedly is Grant, and much cheaper if it repeats the previous one.
+func (a *Account) GrantRepeatedly(file protocol.FileID, kinds protocol.HoldSet) {
+	a.repeatMu.Lock()
+	defer a.repeatMu.Unlock()
+	if a.repeated.file == file && a.repeated.kinds == kinds {
+		a.repeated.count++
+	} else if kinds != 0 {
+		a.endRepeatedLocked()
+		a.Grant(file, kinds)
+		a.repeated = repeatedGrant{file: file, kinds: kinds}
+	}
+}
+
+func (a *Account) endRepeatedLocked() {
+	if a.repeated.count != 0 {
+		a.grantTimes(a.repeated.file, a.repeated.kinds, a.repeated.count)
+	}
+	a.repeated = repeatedGrant{}
 }
 
 // TryGrant is a Grant that UndoGrant reverses exactly. It has no effect, and returns false, if
 // another connection of the session has such a hold: Grant would replace that one's count.
 func (a *Account) TryGrant(file protocol.FileID, kinds protocol.HoldSet) bool {
 	for kind := protocol.HoldReference; kind <= protocol.HoldRead; kind <<= 1 {
-		if kinds&kind != 0 && !a.addHold(makeKey(file, kind), false) {
+		if kinds&kind != 0 && !a.addHold(makeKey(file, kind), 1, false) {
 			a.UndoGrant(file, kinds&(kind-1))
 			return false
 		}
@@ -88,7 +122,7 @@ func (a *Account) UndoGrant(file protocol.FileID, kinds protocol.HoldSet) {
 	}
 }
 
-func (a *Account) addHold(k key, replacesEarlier bool) (isAdded bool) {
+func (a *Account) addHold(k key, count uint32, replacesEarlier bool) (isAdded bool) {
 	shard := a.holder.partition.getShard(k)
 	shard.mu.Lock()
 	defer shard.mu.Unlock()
@@ -102,7 +136,7 @@ func (a *Account) addHold(k key, replacesEarlier bool) (isAdded bool) {
 		a.count.Add(1)
 	}
 	if e.account == a.number { // a later account has replaced this one otherwise, or an earlier one remains
-		e.count++
+		e.count += count
 	}
 	return e.account == a.number
 }
@@ -111,6 +145,9 @@ func (a *Account) addHold(k key, replacesEarlier bool) (isAdded bool) {
 func (a *Account) Release(hold protocol.Hold) {
 	k := makeKey(hold.File, hold.Kind)
 	shard := a.holder.partition.getShard(k)
+	if a.repeatMu.Lock(); a.repeated.file == hold.File {
+		a.endRepeatedLocked()
+	}
 	shard.mu.Lock()
 	isLast := false
 	if index, exists := shard.find(k, a.holder.index); exists && shard.entries[index].account == a.number {
@@ -121,6 +158,7 @@ func (a *Account) Release(hold protocol.Hold) {
 		}
 	}
 	shard.mu.Unlock()
+	a.repeatMu.Unlock()
 	if isLast && hold.Kind == protocol.HoldReference {
 		a.table.listener.OnRelease(hold.File)
 	}

@@ -1,6 +1,7 @@
 package hold
 
 import (
+	"math/rand/v2"
 	"sync/atomic"
 	"testing"
 
@@ -103,6 +104,32 @@ func TestTryGrantKeepsHoldOfEarlierConnection(t *testing.T) {
 	current.UndoGrant(testFile, kinds)
 	require.True(t, table.Holds(1, testFile, protocol.HoldRead))
 	require.EqualValues(t, 1, current.GetCount())
+}
+
+func TestRepeatedGrantsEqualPlainOnes(t *testing.T) {
+	table, random := NewTable(new(releaseCounter)), rand.New(rand.NewPCG(1, 2))
+	account, expectedCounts := addClient(table, 1, ignoreRecall), map[protocol.Hold]uint32{}
+	kinds := []protocol.HoldSet{protocol.HoldReference, protocol.HoldRead}
+	for range 20_000 {
+		file := protocol.FileID{Inode: uint64(random.IntN(5) / 4)}
+		granted := []protocol.HoldSet{0, kinds[0], kinds[0] | kinds[1], kinds[0] | kinds[1]}[random.IntN(4)]
+		if hold := (protocol.Hold{File: file, Kind: kinds[random.IntN(2)]}); random.IntN(2) == 0 && expectedCounts[hold] > 0 {
+			count := 1 + random.Uint32N(expectedCounts[hold])
+			account.Release(protocol.Hold{File: file, Kind: hold.Kind, Count: count})
+			expectedCounts[hold], granted = expectedCounts[hold]-count, 0
+		} else if random.IntN(4) == 0 {
+			account.Grant(file, granted)
+		} else {
+			account.GrantRepeatedly(file, granted)
+		}
+		for _, kind := range kinds {
+			hold := protocol.Hold{File: file, Kind: kind}
+			if granted&kind != 0 {
+				expectedCounts[hold]++
+			}
+			require.Equal(t, expectedCounts[hold] > 0, table.Holds(1, file, kind))
+		}
+	}
 }
 
 // BenchmarkHotFile grants and releases one file that 2,500 other sessions hold.

@@ -1,7 +1,6 @@
 package hold
 
 import (
-	"cmp"
 	"math/bits"
 	"slices"
 	"sync/atomic"
@@ -48,14 +47,19 @@ type shard struct {
 
 func joinWords(high, low uint32) uint64 { return uint64(high)<<32 | uint64(low) }
 
-// find returns the index that the entry has or would have.
+// find returns the index that the entry has or would have. slices.BinarySearchFunc would copy two entries for each step.
 func (s *shard) find(k key, holder uint32) (index int, exists bool) {
-	return slices.BinarySearchFunc(s.entries, entry{key: k, holder: holder}, func(a, b entry) int {
-		if first := cmp.Compare(joinWords(a.inodeLow, a.inodeHighAndKind), joinWords(b.inodeLow, b.inodeHighAndKind)); first != 0 {
-			return first
+	first, second := joinWords(k.inodeLow, k.inodeHighAndKind), joinWords(k.generation, holder)
+	for end := len(s.entries); index < end; {
+		middle := (index + end) / 2
+		e := &s.entries[middle]
+		if word := joinWords(e.inodeLow, e.inodeHighAndKind); word < first || word == first && joinWords(e.generation, e.holder) < second {
+			index = middle + 1
+		} else {
+			end = middle
 		}
-		return cmp.Compare(joinWords(a.generation, a.holder), joinWords(b.generation, b.holder))
-	})
+	}
+	return index, index < len(s.entries) && s.entries[index].key == k && s.entries[index].holder == holder
 }
 
 // insert grows the slice by an eighth. The doubling of append would leave a third of all memory unused.

@@ -5,7 +5,7 @@
 // stay valid until that is complete. After a restart, a session that has not
 // yet reasserted may hold anything.
 //
-// Lock order: shard.mu, then Table.mu.
+// Lock order: Account.repeatMu, shard.mu, then Table.mu.
 package hold
 
 import (
