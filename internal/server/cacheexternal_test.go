@@ -6,13 +6,16 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/storage/fill"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/storage/treewatch"
 	"nelmark.example/nelfs/internal/wire/cachewire"
+	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
 func (f *cacheFixture) remountExport(flags uintptr) {
@@ -100,4 +103,39 @@ func TestCloseReportsFlagsThatTheKernelDoesNot(t *testing.T) {
 		require.NotContains(t, changes, keyAll, "a reader has emptied the caches")
 		f.requireInvalidation(path, changes)
 	}
+}
+
+// startRecheckFixture returns a file that a cache has with fill.RecheckedLifetime.
+func startRecheckFixture(t *testing.T, timeout time.Duration) (*cacheFixture, protocol.FileID) {
+	originalAge, originalTimeout := fill.RecentWriteAge, fill.RecheckTimeout
+	t.Cleanup(func() { fill.RecentWriteAge, fill.RecheckTimeout = originalAge, originalTimeout })
+	fill.RecentWriteAge, fill.RecheckTimeout = 0, timeout
+	f := startCacheFixture(t, "ext4")
+	first := f.cache.fillPath(filePath).Inodes
+	file := first[len(first)-1]
+	require.Equal(t, fill.EntryLifetime, file.Lifetime, "an inode that was filled once is rechecked")
+	require.Equal(t, fill.RecheckedLifetime, f.cache.fillInode(file.ID).Lifetime)
+	return f, file.ID
+}
+
+func TestRecheckFindsUnannouncedChange(t *testing.T) {
+	f, file := startRecheckFixture(t, time.Hour)
+	directory := f.findFile("show")
+	f.volume.GetFiller().RecheckInodes(t.Context())
+	require.Empty(t, f.cache.readChanges())
+
+	f.setAccessTime(filePath, time.Now().Add(time.Minute))
+	f.setAccessTime("show", time.Now().Add(time.Minute))
+	require.Equal(t, fill.EntryLifetime, f.cache.fillInode(file).Lifetime, "a later fill hides the change from the recheck")
+	f.volume.GetFiller().RecheckInodes(t.Context())
+	require.ElementsMatch(t, []cachewire.Key{makeInodeKey(file), makeContentsKey(directory)}, f.cache.readChanges(), "the recheck has missed a change")
+	f.volume.GetFiller().RecheckInodes(t.Context())
+	require.Empty(t, f.cache.readChanges())
+}
+
+func TestOverdueRecheckInvalidatesAll(t *testing.T) {
+	f, file := startRecheckFixture(t, 0)
+	require.Equal(t, []cachewire.Key{keyAll}, f.cache.readChanges(), "an inode outlasts its recheck")
+	require.Empty(t, f.cache.readChanges())
+	require.Equal(t, fill.EntryLifetime, f.cache.fillInode(file).Lifetime)
 }

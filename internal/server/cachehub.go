@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"nelmark.example/nelfs/internal/storage/fill"
 	"nelmark.example/nelfs/internal/wire/cachewire"
 	"nelmark.example/nelfs/internal/wire/metrics"
 )
@@ -63,6 +64,7 @@ func newCacheHub(server *Server, name string, served *servedVolume) *cacheHub {
 	h.advertised.Store(new([]string))
 	if server.options.ListCaches != nil {
 		served.running.Go(h.run)
+		served.running.Go(h.recheckInodes)
 	}
 	return h
 }
@@ -73,6 +75,17 @@ func (h *cacheHub) listAllowedCaches() []string {
 		return list(h.name)
 	}
 	return nil
+}
+
+func (h *cacheHub) recheckInodes() {
+	for ticks := time.Tick(fill.RecheckInterval); ; {
+		select {
+		case <-ticks:
+			h.volume.GetFiller().RecheckInodes(h.ctx)
+		case <-h.ctx.Done():
+			return
+		}
+	}
 }
 
 // run ends the caches that are silent or no longer allowed, and advertises the others while the volume is hot.

@@ -192,7 +192,7 @@ func (f *fill) addPath(result *cachewire.FillResult) (isAdded bool) {
 	for name := range strings.SplitSeq(f.path, "/") {
 		child, lifetime := protocol.FileID{}, cachewire.AbsenceLifetime
 		if index < len(result.Inodes) {
-			child, lifetime = result.Inodes[index].ID, result.Lifetime
+			child, lifetime = result.Inodes[index].ID, max(result.Lifetime, result.Inodes[index].Lifetime)
 			f.addInode(result, &result.Inodes[index])
 		} else if index > len(result.Inodes) || !result.IsAbsent {
 			break

@@ -84,6 +84,7 @@ func (f *Filler) readExternalState() externalState {
 // RecordExternalChanges returns once the feed has each change by another process that has returned.
 func (f *Filler) RecordExternalChanges() {
 	f.Watch.Refresh()
+	f.abandonOverdueRechecks()
 	f.recordExternalState()
 }
 
@@ -122,7 +123,7 @@ func (f *Filler) recordMountChanges() (mountChangeCount uint64) {
 // AreExternalChangesRecorded returns true only if RecordExternalChanges would do nothing. It never waits.
 func (f *Filler) AreExternalChangesRecorded() bool {
 	_, isCurrent := f.Watch.TryRefresh()
-	return isCurrent && f.readExternalState() == *f.external.recorded.Load()
+	return isCurrent && !f.rechecks.isOverdue() && f.readExternalState() == *f.external.recorded.Load()
 }
 
 // ReadChanges is changefeed.Feed.ReadChanges. isComplete is also false while a mutation is overdue, since every call must wait for that.

@@ -45,6 +45,7 @@ type Filler struct {
 	Pages PageOwners
 
 	external externalChanges
+	rechecks recheckTable
 }
 
 // PageOwners is implemented by *coherence.Manager.
@@ -169,7 +170,7 @@ func (f *Filler) fillListing(file *tree.File, request *cachewire.Fill, result *c
 		return err
 	}
 	defer release()
-	directory.Attributes = file.Attributes
+	directory.Attributes, result.Lifetime = file.Attributes, RecheckedLifetime                                                              // it ends with its directory's inode
 	result.Listing, err = f.Listings.ReadEntries(directory, &readdir.Request{Offset: request.Offset, Size: request.Length, IsShared: true}) // the forwarded call scans
 	return err
 }

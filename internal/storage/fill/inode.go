@@ -16,9 +16,11 @@ import (
 const (
 	// unversionedLifetime outlasts the tick of the clock in which a file has no page version.
 	unversionedLifetime = 20 * time.Millisecond
-	// The writeback of a recent write can change st_blocks.
-	recentWriteAge, recentWriteLifetime = 2 * time.Minute, 10 * time.Second
+	recentWriteLifetime = 10 * time.Second
 )
+
+// RecentWriteAge is the time after a write in which its writeback can change st_blocks. It is a variable for tests.
+var RecentWriteAge = 2 * time.Minute
 
 // fillInode returns an Inode that is not usable after any error.
 func (f *Filler) fillInode(file *tree.File) cachewire.Inode {
@@ -59,8 +61,13 @@ func (f *Filler) describeInode(file *tree.File, inode *cachewire.Inode) error {
 	case unix.S_IFREG:
 		if inode.PageVersion = f.GetPageVersion(attributes, clock); inode.PageVersion == 0 && inode.IsReadable {
 			inode.IsReadable, inode.Lifetime = false, unversionedLifetime
-		} else if time.Since(time.Unix(attributes.ChangeTime.Seconds, 0)) < recentWriteAge {
+		} else if time.Since(time.Unix(attributes.ChangeTime.Seconds, 0)) < RecentWriteAge {
 			inode.Lifetime = min(inode.Lifetime, recentWriteLifetime)
+		}
+	}
+	if err == nil && inode.Lifetime == EntryLifetime && isQuiescent && f.rechecks.addFill(inode) {
+		if inode.Lifetime = RecheckedLifetime; inode.IsReadable {
+			inode.Lifetime = min(inode.Lifetime, validity)
 		}
 	}
 	return err

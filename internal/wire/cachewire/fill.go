@@ -53,7 +53,8 @@ type FillResult struct {
 	// Position is that of the feed before anything was read. Every change from Position on invalidates
 	// the entries of its key, also if the cache has received it before this result.
 	Position uint64
-	// Lifetime bounds the use of the names, listing, data or account, from when the cache sent the Fill.
+	// Lifetime bounds the use of the names, listing, data or account, from when the cache sent the Fill. A name may
+	// last as long as its Inode.
 	// If it is zero, the primary refuses: the result has nothing, and the calls that need it are forwarded.
 	Lifetime time.Duration
 
