@@ -82,9 +82,36 @@ four of them two to four times as slow. Times are over the limit of all caches t
 
 The inverse gives each cache an equal share of the mount's *time*, which I had taken for balance. The change was made after the full-size runs above.
 
+## Runs of calls
+
+With 4,000 mounts a cache received 1.74 packets for each call, and sent 1.15. Its link was full, and its CPUs were 13% busy. A mount chose among four caches for each call, and calls took 20 ms, so
+the next request on a link usually came after TCP's 40 ms, and most replies got an acknowledgement of their own. A mount now takes its caches in turn, for a run of calls each.
+
+| Longest run | `TestSlowCachesMakeNoTail`: the last, in 30 runs | Packets for each call at a cache: in; out |
+|--:|--:|--:|
+| 1 (a random choice) | 1.02–1.07 | 1.82; 1.19 and 1.81; 1.17 |
+| 16 | 1.06–1.13 | |
+| **24** | 1.07–1.15 | 1.30; 1.16 and 1.29; 1.15 |
+| 32 | 1.07–1.19 | |
+
+The packets are from launches of 1,792 mounts through five caches, alternately. The median worker took 23.9 and 25.3 s before, and 25.7 and 18.6 s after, while hypervisors took 12, 16, 23 and 7% of those
+caches in the same order. So the packets fell by 18%, and the times are too noisy to show it. The same change moved hedges to the link's timer, and took the `getsockopt` out of its checks; those two
+were 5% of a mount's CPU time, and their gain was not measured.
+
+## A second failed cache
+
+Two caches that were cut off together cost 2 to 3 s, since a second timeout is far more often congestion. On the simulated clock, with four caches:
+
+| Option | Slowest read | `TestSlowValidationsSendNoDataToThePrimary`, which allows 40 timeouts |
+|---|--:|---|
+| Allow two prompt timeouts while a third cache is attached | 71 to 88 ms | Fails, with up to 46 |
+| **A prompt answer of another cache confirms the first failure; one hedge seeks it** | 71 to 141 ms | Passes |
+
+The 141 ms are a call that meets both caches, one after the other.
+
 ## Costs and limits
 
-- Two caches that fail at once delay calls by 1 to 4 s. With the rule above alone, two that were cut off from a healthy primary blocked every call for 30 s, which a tester found.
+- Caches that fail at once delay calls by 1 to 4 s if no other is attached and prompt. With the rule above alone, two that were cut off from a healthy primary blocked every call for 30 s, which a tester found.
   So reads may go to the primary while four pings in a row show it to be idle. That limits itself: the reads that slow it down end it.
 - A cache that dies while a call has already waited long is noticed after as long again, at most 2 s.
 - Until a mount is attached, its calls go to the primary, within the read window. That follows each advertisement and each failover.

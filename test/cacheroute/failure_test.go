@@ -58,6 +58,37 @@ func TestFailedCacheDelaysCallsBriefly(t *testing.T) {
 	})
 }
 
+func TestTwoOfManyFailedCachesDelayCallsBriefly(t *testing.T) {
+	for name, startFault := range cacheFaults {
+		// With one read at a time, the first chunk's owner and its successor both fail for one of the second caches.
+		for _, secondCache := range []string{"cache0", "cache2", "cache3"} {
+			for _, concurrency := range []int{1, 100} {
+				runTest(t, 4, func(t *testing.T, f *fixture) {
+					m := f.startAttachedMount()
+					owners := findOwners(m, 100)
+					startFault(f, owners[0])
+					startFault(f, secondCache)
+					var slowest time.Duration
+					for first := 0; first < len(owners); first += concurrency {
+						var results []<-chan callResult
+						for index := range concurrency {
+							results = append(results, m.startCall(newRead(first+index)))
+						}
+						for _, done := range results {
+							result := <-done
+							require.NotEqual(t, primaryName, result.serverName, name)
+							slowest = max(slowest, result.latency)
+						}
+					}
+					t.Log(name, secondCache, concurrency, slowest)
+					require.LessOrEqual(t, slowest, 2*maxFailoverTime, name)
+					f.requireNoHolds()
+				})
+			}
+		}
+	}
+}
+
 func TestRecoveredCacheIsUsedAgain(t *testing.T) {
 	runWithFaults(t, func(t *testing.T, m *mount, owner string, startFault func()) {
 		startFault()

@@ -72,7 +72,7 @@ var injectedBugs = map[string]struct{ test, original, replacement string }{
 		"TestPausedPrimaryLeavesCallsWithTheCaches", "isOnlyStall && isWithinStall && ", "(isOnlyStall || isWithinStall) && ",
 	},
 	"slow validations make every cache a suspect": {
-		"TestSlowValidationsSendNoDataToThePrimary", "{ return other.isCutOff }", "{ return false }",
+		"TestSlowValidationsSendNoDataToThePrimary", "return other.isCutOff && ", "return false && ",
 	},
 	"silent caches send data to the primary": {
 		"TestReadsWaitWhileSeveralCachesAreSilent", "isCongested := suspectCount > 1 ||", "isCongested := suspectCount > 100 ||",
@@ -94,6 +94,12 @@ var injectedBugs = map[string]struct{ test, original, replacement string }{
 	},
 	"each call changes its cache": {
 		"TestConsecutiveCallsRarelyChangeTheirCache", "r.run.cost >= maxRunCost*weight", "r.run.cost >= weight",
+	},
+	"no answer confirms a failure": {
+		"TestTwoOfManyFailedCachesDelayCallsBriefly", "\t\tl.confirmFailuresLocked(e, now)\n", "",
+	},
+	"a call that meets two failed caches waits": {
+		"TestTwoOfManyFailedCachesDelayCallsBriefly", "e.call != nil && e.call.addHedgeLocked(now)", "e.call != nil",
 	},
 	"a pause lengthens the timeout": {
 		"TestPausesLeaveTheTimeoutShort", "roundTrip = min(roundTrip, e.maxSample)", "",

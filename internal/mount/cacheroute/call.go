@@ -54,7 +54,7 @@ func (r *Router) Start(request *protocol.Request) *Call {
 	}
 	call.firstLink, call.isInline = l, l.unansweredSize <= rpc.MaxInlineSize
 	r.hedgeCredit = min(r.hedgeCredit+1, maxHedgeBurst*hedgeCost)
-	// A read is never hedged: it would double the bytes, and make a second cache fetch its chunk.
+	// A slow read is not hedged: that would double the bytes, and make a second cache fetch its chunk.
 	if delay := max(minHedgeDelay, l.roundTrip.getUpperBound()); request.Op != protocol.OpRead && delay <= maxHedgeDelay && r.hedgeCredit >= hedgeCost {
 		call.hedgeAt = now.Add(delay)
 	}
@@ -89,20 +89,28 @@ func (c *Call) Await(pollTime time.Duration, done <-chan struct{}) {
 // hedgeLocked hedges the call if that is due. Otherwise it returns the time until then, or idleTimeout.
 // The link's timer runs it, since a timer for each call would wake Go's poller for each.
 func (c *Call) hedgeLocked(now time.Time) time.Duration {
-	r := c.router
 	if c.hedgeAt.IsZero() || c.attemptCount > 1 {
 		return idleTimeout
 	} else if now.Before(c.hedgeAt) {
 		return c.hedgeAt.Sub(now)
 	}
-	if c.hedgeAt = (time.Time{}); r.hedgeCredit >= hedgeCost {
-		if l := c.addAttemptLocked(now); l != nil {
-			r.hedgeCredit -= hedgeCost
-			r.counters.HedgeCount.Add(1)
-			go l.stream.Flush()
-		}
-	}
+	c.hedgeAt = time.Time{}
+	c.addHedgeLocked(now)
 	return idleTimeout
+}
+
+func (c *Call) addHedgeLocked(now time.Time) (isAdded bool) {
+	r := c.router
+	if r.hedgeCredit < hedgeCost {
+		return false
+	}
+	l := c.addAttemptLocked(now)
+	if l != nil {
+		r.hedgeCredit -= hedgeCost
+		r.counters.HedgeCount.Add(1)
+		go l.stream.Flush()
+	}
+	return l != nil
 }
 
 // Withdraw ends the call without a reply. It returns false if the call has already ended.

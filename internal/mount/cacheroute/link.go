@@ -165,6 +165,7 @@ func (l *link) acceptFrameLocked(reply *protocol.Reply, now time.Time) (answered
 	if e.op == protocol.OpPing {
 		l.acceptHeartbeatLocked(e, time.Duration(reply.Count), now)
 	} else if e.call.acceptReplyLocked(e, reply, now) {
+		l.confirmFailuresLocked(e, now)
 		return e.call, delay
 	}
 	return nil, 0

@@ -153,7 +153,10 @@ func (l *link) checkSilenceLocked(now time.Time) time.Duration {
 		l.closeLocked(errSilent)
 		return 0
 	}
-	if timeout := l.extendTimeoutLocked(l.getTimeoutLocked(now), now); !state.isSilent && silence < timeout {
+	if timeout := l.getTimeoutLocked(now); !state.isSilent && silence < timeout {
+		return timeout - silence
+	} else if timeout = l.extendTimeoutLocked(timeout, now); !state.isSilent && silence < timeout {
+		l.seekConfirmationLocked(now)
 		return timeout - silence
 	}
 	if !state.isSilent {
@@ -168,6 +171,34 @@ func (l *link) checkSilenceLocked(now time.Time) time.Duration {
 
 func (l *link) noteTimeoutLocked(now time.Time) {
 	l.pool.lastTimeout.link, l.pool.lastTimeout.time = l, now
+}
+
+// seekConfirmationLocked hedges one call of a link that would be given up if another had not been just before.
+func (l *link) seekConfirmationLocked(now time.Time) {
+	for _, e := range l.exchanges {
+		if e.call != nil && e.call.addHedgeLocked(now) {
+			return
+		}
+	}
+}
+
+// confirmFailuresLocked follows the answer to e. If that was prompt, neither congestion nor the primary has caused the
+// timeouts before it. They then no longer delay the next, so any number of caches can fail while another works.
+func (l *link) confirmFailuresLocked(e *exchange, now time.Time) {
+	p, r := l.pool, e.call.router
+	if now.Sub(e.sentAt) > minTimeout/stallFactor {
+		return
+	}
+	if r.promptCallSentAt = e.sentAt; p.lastTimeout.link == nil || e.sentAt.Before(p.lastTimeout.time) {
+		return
+	}
+	p.lastTimeout.link, p.lastTimeout.time = nil, time.Time{}
+	for _, other := range p.links {
+		if other.stream != nil && other.attemptCount > 0 {
+			other.monitor.answeredAt = time.Time{} // so the next heartbeat is due
+			other.scheduleCheckLocked(0, now)
+		}
+	}
 }
 
 // acceptHeartbeatLocked takes the time for which the cache has waited for a validation by the heartbeat's primary.

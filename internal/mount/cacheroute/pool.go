@@ -56,7 +56,7 @@ type Pool struct {
 	linkDelay decayingPeak
 	// roundTrip is that of all links. It shows how slow the primaries' validations can be.
 	roundTrip decayingPeak
-	// lastTimeout is the latest link or attachment that was given up for its silence.
+	// lastTimeout is the latest link or attachment that was given up for its silence, until a prompt answer confirms that.
 	lastTimeout struct {
 		link *link
 		time time.Time

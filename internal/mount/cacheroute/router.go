@@ -43,11 +43,12 @@ type Router struct {
 	advertised  []*attachment
 	isClosed    bool
 
-	popularFiles map[protocol.FileID]bool
-	run          callRun
-	hedgeCredit  int
-	slots        slotTable
-	probes       probeHistory
+	popularFiles     map[protocol.FileID]bool
+	run              callRun
+	hedgeCredit      int
+	slots            slotTable
+	probes           probeHistory
+	promptCallSentAt time.Time // of the latest call that a cache has answered promptly
 }
 
 // NewRouter returns the Router of the main connection with that hello, whose Witness must be that of its Welcome.

@@ -31,7 +31,9 @@ func (a *attachment) checkStallLocked(stallTime time.Duration, heartbeatSentAt, 
 	r, stallStart := a.router, now.Add(-stallTime)
 	probe, timeout := r.probes.answered[0], a.link.extendTimeoutLocked(a.link.getStallTimeoutLocked(now), now)
 	isWithinStall := !probe.sentAt.Before(stallStart) && probe.answeredAt.Before(heartbeatSentAt)
-	isOnlyStall := !slices.ContainsFunc(r.advertised, func(other *attachment) bool { return other.isCutOff }) // two are usually the primary's
+	isOnlyStall := !slices.ContainsFunc(r.advertised, func(other *attachment) bool { // two are usually the primary's
+		return other.isCutOff && other.cutOffAt.After(r.promptCallSentAt)
+	})
 	switch {
 	case a.isCutOff:
 	case r.probes.showsIdlePrimary(stallStart, now),
@@ -43,6 +45,8 @@ func (a *attachment) checkStallLocked(stallTime time.Duration, heartbeatSentAt, 
 	}
 	if a.isCutOff {
 		a.failOverCallsLocked(now)
+	} else if !isOnlyStall && stallTime >= a.link.getStallTimeoutLocked(now) {
+		a.link.seekConfirmationLocked(now)
 	}
 }
 
