@@ -104,7 +104,7 @@ Two caches that were cut off together cost 2 to 3 s, since a second timeout is f
 
 | Option | Slowest read | `TestSlowValidationsSendNoDataToThePrimary`, which allows 40 timeouts |
 |---|--:|---|
-| Allow two prompt timeouts while a third cache is attached | 71 to 88 ms | Fails, with up to 46 |
+| Allow two prompt timeouts while a third cache is attached | 71 to 88 ms, with six caches and concurrent reads only | Fails, with up to 46 |
 | **A prompt answer of another cache confirms the first failure; one hedge seeks it** | 71 to 141 ms | Passes |
 
 The 141 ms are a call that meets both caches, one after the other.

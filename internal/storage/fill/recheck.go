@@ -89,11 +89,12 @@ func (f *Filler) RecheckInodes(ctx context.Context) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for id, filled := range t.inodes {
-		if ctx.Err() != nil {
+		switch {
+		case ctx.Err() != nil:
 			return
-		} else if filled.expiry <= start {
+		case filled.expiry <= start:
 			delete(t.inodes, id)
-		} else if filled.isRechecked {
+		case filled.isRechecked:
 			t.mu.Unlock()
 			key, isChanged := f.recheckInode(id, filled.attributeHash)
 			if t.mu.Lock(); isChanged {

@@ -88,7 +88,7 @@ func (h *host) connectSession(worker int) (*client.Client, *cacheroute.Pool, err
 	if err != nil {
 		return nil, nil, err
 	}
-	credentials, err := pki.LoadCredentials(settings.Source, settings.Process.TLS, pki.RoleClient)
+	credentials, err := pki.LoadCredentials(settings.Source, settings.TLS, pki.RoleClient)
 	if err != nil {
 		return nil, nil, err
 	}
