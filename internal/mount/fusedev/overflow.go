@@ -3,7 +3,9 @@ package fusedev
 import (
 	"bytes"
 	"time"
+	"unsafe"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 )
 
@@ -19,6 +21,8 @@ const (
 
 	// maxFixedReplySize bounds a reply without a payload.
 	maxFixedReplySize = 512
+	// A larger reply gets a mapping. Unmapping that interrupts every CPU that runs a thread of the process.
+	maxAllocatedPayloadSize = 8 << 10
 	// forgetTimeout bounds a reader's wait for a FORGET, which the gate may park.
 	forgetTimeout = 20 * time.Millisecond
 )
@@ -42,10 +46,8 @@ func (c *Connection) startOverflowHandler(next request) {
 
 // handleWithoutBuffer answers a request that owns its message.
 func (c *Connection) handleWithoutBuffer(next request) {
-	switch next.getHeader().Opcode {
-	case readOpcode, readLinkOpcode, getXattrOpcode, listXattrOpcode, readDirOpcode, readDirPlusOpcode, ioctlOpcode:
-	default:
-		c.handleRequestWith(next, make([]byte, maxFixedReplySize), c.write)
+	if size := getMaxPayloadSize(next.getHeader()); size <= maxAllocatedPayloadSize {
+		c.handleRequestWith(next, make([]byte, maxFixedReplySize+size), c.write)
 		return
 	}
 	output, err := mapBuffer()
@@ -55,6 +57,19 @@ func (c *Connection) handleWithoutBuffer(next request) {
 	}
 	c.handleRequest(next, output)
 	_ = unix.Munmap(output[:]) // it is a whole mapping
+}
+
+// getMaxPayloadSize bounds the variable part of the reply to the request that starts with header.
+func getMaxPayloadSize(header *fuse.InHeader) uint32 {
+	switch header.Opcode {
+	case readOpcode, readDirOpcode, readDirPlusOpcode:
+		return (*fuse.ReadIn)(unsafe.Pointer(header)).Size
+	case getXattrOpcode, listXattrOpcode:
+		return (*fuse.GetXAttrIn)(unsafe.Pointer(header)).Size
+	case readLinkOpcode, ioctlOpcode:
+		return MaxDataSize
+	}
+	return 0
 }
 
 // mapBuffer returns a buffer that takes only the memory that is used, and does not raise the garbage collector's target.
