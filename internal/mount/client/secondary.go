@@ -24,8 +24,8 @@ import (
 
 const (
 	// minDemandCount calls within a monitorInterval that find no idle secondary
-	// connection open one. So does one call that moves minBulkSize bytes.
-	minDemandCount = 16
+	// connection open one. So does one call that moves minBulkSize bytes. Fewer calls cost as little on the main one.
+	minDemandCount = 128
 	minBulkSize    = 64 << 10
 	// maxIdleTickCount is the number of monitorIntervals for which an unused one stays open.
 	maxIdleTickCount = 10
