@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/client"
+	"nelmark.example/nelfs/internal/mount/recalls"
 	"nelmark.example/nelfs/internal/state/recall"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -31,7 +32,7 @@ func (k stalledKernel) RefreshAll()                    {}
 
 func (k stalledKernel) NoteRecalledSize(protocol.FileID, uint64) {}
 
-var _ client.Refresher = stalledKernel{}
+var _ recalls.Refresher = stalledKernel{}
 
 // testMount is a real client whose connection a test can reset.
 type testMount struct {
@@ -132,7 +133,7 @@ func runConflict(t *testing.T, s *Server, c conflict, event string) {
 		time.Sleep(time.Second)
 	}
 	require.Empty(t, results, "a call has not waited for its recall")
-	require.False(t, waiter.TakeStall(), "a wait for another client has counted as a stall of the server")
+	require.False(t, waiter.GetTimeouts().TakeStall(), "a wait for another client has counted as a stall of the server")
 
 	expectedErrno := c.unansweredErrno
 	if event != "no answer" {

@@ -23,8 +23,8 @@ func (m *trunkedMount) startSlowRead(relay *replyRelay, flags protocol.Flags) (f
 func TestSlowReplyOnMainConnectionPostponesTimeouts(t *testing.T) {
 	runWithSecondary(t, nil, func(m *trunkedMount) {
 		defer m.startSlowRead(&m.main, exclusiveRead.Flags)()
-		expectedCredit := m.GetProgress().Credit + 3*time.Second
-		require.Eventually(t, func() bool { return m.GetProgress().Credit > expectedCredit }, 24*time.Second, 10*time.Millisecond)
+		expectedCredit := m.GetTimeouts().GetProgress().Credit + 3*time.Second
+		require.Eventually(t, func() bool { return m.GetTimeouts().GetProgress().Credit > expectedCredit }, 24*time.Second, 10*time.Millisecond)
 		require.EqualValues(t, 1, m.main.dialCount.Load())
 	})
 }

@@ -42,7 +42,7 @@ var injectedBugs = map[string]struct{ test, original, replacement string }{
 		"TestOldReplyIsDiscardedOnlyAfterRecallOfItsFile", "if !isOvertaken || ", "if !isOvertaken && false || ",
 	},
 	"a discarded reply keeps its holds": {
-		"TestOldReplyIsDiscardedOnlyAfterRecallOfItsFile", "if c.releaseLocked(reply.GrantedFile, reply.Granted); reply.Granted&", "if reply.Granted&",
+		"TestOldReplyIsDiscardedOnlyAfterRecallOfItsFile", "if c.holds.Release(reply.GrantedFile, reply.Granted); reply.Granted&", "if reply.Granted&",
 	},
 	"a losing hedge is not canceled": {
 		"TestSlowCallIsHedged", "\t\te.link.removeLocked(e)\n\t\tc.router.cancelLocked(e)", "\t\te.link.removeLocked(e)",
@@ -111,7 +111,7 @@ var injectedBugs = map[string]struct{ test, original, replacement string }{
 		"TestSuddenCongestionSendsNothingToThePrimary", "2*l.roundTrip.mean, 2*l.pool.linkDelay.get(now))", "0)",
 	},
 	"caches have no read window": {
-		"TestCongestedCachesShrinkTheReadWindow", "\t\tc.readWindow.noteReply(pending, reply, delay, time.Now())\n", "",
+		"TestCongestedCachesShrinkTheReadWindow", "\t\tc.NoteReply(&pending.request, reply, pending.earlierReceivedSize, delay, time.Now())\n", "",
 	},
 	"large reads are locked at once": {
 		"TestLargeReadIsSplitAtChunksAndNotLocked", " || read.usesCaches {", " {",

@@ -42,7 +42,7 @@ var injectedBugs = map[string]struct {
 		map[string]string{"TestPowerLoss": wrongJobResult},
 	},
 	"deferred writes are not retained": {
-		"if deferral == nil ||", "if true ||",
+		"; deferral == nil || pending.writer", "; true || pending.writer",
 		map[string]string{"TestPowerLoss": wrongJobResult},
 	},
 	"close does not flush": {
@@ -82,7 +82,7 @@ var injectedBugs = map[string]struct {
 		map[string]string{"TestUnreachableServer/requests-lost": "took effect after it had failed"},
 	},
 	"queued calls wait in turn": {
-		"if !c.isAvailable(timeout) {", "if timeout.expiry = time.Now().Add(minTimeout); false {",
+		"if !c.isAvailable(timeout) {", "if timeout.RestartMinTimeoutLocked(); false {",
 		map[string]string{"TestUnreachableServer/kill": "have not returned"},
 	},
 	"orphans are freed before clients reassert": {

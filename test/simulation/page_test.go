@@ -6,7 +6,7 @@ import (
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
-// pageCache stands for a kernel that has the append file mapped. It implements client.Kernel.
+// pageCache stands for a kernel that has the append file mapped. It implements recalls.Kernel.
 type pageCache struct {
 	*mount
 	content    []byte // nil if nothing is cached

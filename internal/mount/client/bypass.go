@@ -3,6 +3,7 @@ package client
 import (
 	"time"
 
+	"nelmark.example/nelfs/internal/mount/expiry"
 	"nelmark.example/nelfs/internal/wire/protocol"
 	"nelmark.example/nelfs/internal/wire/rpc"
 )
@@ -36,7 +37,7 @@ func (c *Client) checkCongestionLocked(main *connection, isPinging bool) {
 		return
 	}
 	bypass.congestedAt = time.Now()
-	if !bypass.isRunning && main.secondaries.isAllowed && c.options.MaxSecondaryCount > 0 {
+	if !bypass.isRunning && main.secondaries.IsAllowed && c.options.MaxSecondaryCount > 0 {
 		bypass.isRunning = true
 		go c.runBypass(main)
 	}
@@ -65,7 +66,7 @@ func (c *Client) pingWhileCongested(main *connection) error {
 		c.mu.Unlock()
 		if congestionAge > bypassIdleTimeout {
 			return nil
-		} else if congestionAge <= maxFrameGap {
+		} else if congestionAge <= expiry.MaxFrameGap {
 			if err := c.exchangeBypassPing(main, stream); err != nil {
 				return err
 			}
@@ -93,7 +94,7 @@ func (c *Client) exchangeBypassPing(main *connection, stream *rpc.Conn) error {
 	stream.Send(&request)
 	for isAnswered := false; !isAnswered; {
 		frame := new(protocol.Reply)
-		err := stream.ReadWithin(frame, 0, silenceTimeout)
+		err := stream.ReadWithin(frame, 0, expiry.SilenceTimeout)
 		isAnswered = frame.Tag == request.Tag
 		c.mu.Lock()
 		switch {

@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"nelmark.example/nelfs/internal/mount/cacheroute"
+	"nelmark.example/nelfs/internal/mount/expiry"
 	"nelmark.example/nelfs/internal/sys/bootclock"
+	"nelmark.example/nelfs/internal/sys/signalchan"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -96,13 +98,7 @@ func (c *Client) hasCallForPrimaryLocked() bool {
 
 // mayUseCacheLocked is false during an outage, whose end only the primary can show. main may be nil.
 func (c *Client) mayUseCacheLocked(main *connection, request *protocol.Request) bool {
-	return main != nil && main.caches.router != nil && len(main.caches.servers) > 0 && c.outage.abandonedCount == 0 && request.IsCacheable()
-}
-
-func (c *Client) mayUseCache(request *protocol.Request) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.mayUseCacheLocked(c.connection, request)
+	return main != nil && main.caches.router != nil && len(main.caches.servers) > 0 && len(c.outage.abandoned) == 0 && request.IsCacheable()
 }
 
 func asksForPages(request *protocol.Request) bool {
@@ -111,7 +107,7 @@ func asksForPages(request *protocol.Request) bool {
 
 // announcePages precedes a read. The primary lets no cache grant pages to a session before it has logged that the session
 // has some, so it would send the first pages of every mount itself. An empty read makes it log that.
-func (c *Client) announcePages(read *protocol.Request, start callStart) error {
+func (c *Client) announcePages(read *protocol.Request, start expiry.Start) error {
 	if !asksForPages(read) || read.Length == 0 {
 		return nil
 	}
@@ -142,7 +138,7 @@ func (c *Client) routeToCacheLocked(main *connection, pending *call) *cacheroute
 	pending.cached = cachedCall{route, main.recallCount}
 	// monitorConnection pings only once it sees pages, which may be too late for the lease of the first.
 	if ping := main.caches.leasePing; asksForPages(request) &&
-		len(c.holds.pages) == 0 && pending.sentAt.Sub(main.confirmedAt) >= monitorInterval && (ping == nil || isClosed(ping.done)) {
+		!c.holds.HasAnyPages() && pending.sentAt.Sub(main.confirmedAt) >= monitorInterval && (ping == nil || signalchan.IsClosed(ping.done)) {
 		main.caches.leasePing = c.startBoundCallLocked(main, &protocol.Request{Op: protocol.OpPing})
 	}
 	return route
@@ -165,9 +161,9 @@ func (c *Client) deliverCachedReplyLocked(main *connection, pending *call, reply
 		c.acceptReplyLocked(pending, reply)
 		return
 	}
-	c.holds.add(reply.GrantedFile, reply.Granted&^protocol.HoldPages)
-	if c.releaseLocked(reply.GrantedFile, reply.Granted); reply.Granted&protocol.HoldPages != 0 {
-		c.holds.queueRelease(reply.GrantedFile, protocol.HoldPages, 1)
+	c.holds.Add(reply.GrantedFile, reply.Granted&^protocol.HoldPages)
+	if c.holds.Release(reply.GrantedFile, reply.Granted); reply.Granted&protocol.HoldPages != 0 {
+		c.holds.QueueRelease(reply.GrantedFile, protocol.HoldPages, 1)
 	}
 	reply.Recycle()
 	c.resendLocked(pending)
@@ -192,7 +188,7 @@ func (p cachePrimary) AcceptReply(reply *protocol.Reply, delay time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if pending := p.findCallLocked(reply.Tag); pending != nil {
-		c.readWindow.noteReply(pending, reply, delay, time.Now())
+		c.NoteReply(&pending.request, reply, pending.earlierReceivedSize, delay, time.Now())
 		c.deliverAfterRecallsLocked(p.main, reply)
 	}
 }
@@ -211,6 +207,6 @@ func (p cachePrimary) Cancel(canceled protocol.CacheCall, age time.Duration) {
 	p.client.mu.Lock()
 	defer p.client.mu.Unlock()
 	if p.client.connection == p.main {
-		p.client.holds.queueCancellation(canceled, age)
+		p.client.holds.QueueCancellation(canceled, age)
 	}
 }

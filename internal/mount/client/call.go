@@ -7,22 +7,20 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mount/admission"
 	"nelmark.example/nelfs/internal/mount/cacheroute"
+	"nelmark.example/nelfs/internal/mount/expiry"
+	"nelmark.example/nelfs/internal/mount/secondary"
+	"nelmark.example/nelfs/internal/mount/transfer"
+	"nelmark.example/nelfs/internal/sys/signalchan"
 	"nelmark.example/nelfs/internal/wire/metrics"
 	"nelmark.example/nelfs/internal/wire/protocol"
 	"nelmark.example/nelfs/internal/wire/rpc"
 )
 
 const (
-	// CallTimeout is how long a call waits for a server that makes no progress.
-	CallTimeout = 25 * time.Second
-	// deadlineMargin is how long before its timeout a mutation may last start
-	// on the server, unless maxClockRatePercent of its remaining time is more.
-	deadlineMargin = time.Second
 	// maxClockRatePercent is how much slower than the client's the server's clock may run.
 	maxClockRatePercent = 5
-	// The read tokens, part tokens and slots leave room for control calls within protocol.MaxCallCount.
-	maxReadCount, maxPartCount = 128, 32
 	// spinTimeout is how long a caller polls for its reply before it sleeps,
 	// unless the last maxSlowCount calls of its kind took longer.
 	spinTimeout  = 1500 * time.Microsecond
@@ -32,11 +30,11 @@ const (
 // call is a request that has not been answered. Client.mu guards its fields.
 type call struct {
 	request  protocol.Request
-	writer   *Writer      // nil unless it is a Writer's write
-	timeout  *callTimeout // nil if the call started as bound, or was abandoned in another process
-	sentAt   time.Time    // zero if it was never sent
-	sentSize int          // its share of connection.unansweredSize
-	// earlierReceivedSize is readWindow.receivedSize when the call got its tag.
+	writer   *Writer         // nil unless it is a Writer's write
+	timeout  *expiry.Timeout // nil if the call started as bound, or was abandoned in another process
+	sentAt   time.Time       // zero if it was never sent
+	sentSize int             // its share of connection.unansweredSize
+	// earlierReceivedSize is GetReceivedSize when the call got its tag.
 	earlierReceivedSize uint64
 	// isBound: the call has meaning only on the connection that carried it. It
 	// has no slot or token, and fails when that connection ends.
@@ -48,13 +46,12 @@ type call struct {
 	isAbandoned     bool
 	isRetransmitted bool
 	isExcused       bool // it was abandoned while detached or by a killed thread, and is no part of an outage
-	hasReservedSlot bool // its slot is from Client.reservedSlots
 	ownsData        bool // request.Data is a copy; see copyDeferrableDataLocked
 
 	lateRead *lateRead // nil unless a reply has outlived the page lease
 	cached   cachedCall
 
-	tokens chan struct{} // the pool that has its token, unless it is a mutation
+	ticket admission.Ticket
 
 	done  chan struct{} // closed once reply or err is set
 	reply *protocol.Reply
@@ -71,7 +68,7 @@ func (c *call) copyDeferrableDataLocked() {
 // hasFailedWriter reports whether the call would write beyond bytes that may be
 // missing. One that the server may still be running must wait for its reply.
 func (c *call) hasFailedWriter() bool {
-	return c.writer != nil && !c.isAbandoned && (c.writer.hasLostWrites || c.writer.hasFailed && c.sentAt.IsZero())
+	return c.writer != nil && !c.isAbandoned && (c.writer.state.HasLostWrites || c.writer.state.HasFailed && c.sentAt.IsZero())
 }
 
 // Call sends request and returns the reply, whose Errno is the result. An
@@ -92,31 +89,37 @@ func (c *Client) call(request *protocol.Request, writer *Writer) (reply *protoco
 	start := metrics.ReadClock()
 	defer func() { c.recordCall(request, reply, err, start) }()
 	if request.Op == protocol.OpWrite && len(request.Data) > protocol.MaxDataSize {
-		return c.writeStaged(request, writer, c.newCallStart())
+		start := c.timeouts.NewStart()
+		return transfer.WriteParts(c.ctx, request, func(next *protocol.Request) (*protocol.Reply, error) {
+			if next.Op == protocol.OpStage {
+				return c.callFrom(next, nil, start)
+			}
+			return c.callFrom(next, writer, start)
+		})
 	}
-	return c.callFrom(request, writer, c.newCallStart())
+	return c.callFrom(request, writer, c.timeouts.NewStart())
 }
 
 // transmitCall waits for the reply to pending. Only a detached call can give ECONNRESET or StatusLate.
-func (c *Client) transmitCall(pending *call, start callStart) (*protocol.Reply, error) {
+func (c *Client) transmitCall(pending *call, start expiry.Start) (*protocol.Reply, error) {
 	request := &pending.request
 	if errno := request.CheckLimits(); errno != 0 {
 		return &protocol.Reply{Errno: errno}, nil
 	}
 	timeout := c.startTimeout(pending, start)
-	defer timeout.stop()
+	defer timeout.Stop()
 	if !c.isAvailable(timeout) {
-		c.logRefusal(request)
+		c.logWithLock(c.log.LogRefusal, request)
 		return nil, unix.ETIMEDOUT
 	}
-	if !c.waitUntilServerIsHeard(timeout) || !c.waitForAbandonedWrite(request, timeout) || !c.waitForStalePages(request, timeout) ||
+	if !c.waitUntilServerIsHeard(request, timeout) || !c.waitForAbandonedWrite(request, timeout) || !c.waitForStalePages(request, timeout) ||
 		!c.waitForAcknowledgedPages(request, timeout) || !c.waitForResentCalls(timeout) || !c.admitCall(pending, timeout) {
-		if !timeout.isKilled {
-			c.logUnexecuted(request)
+		if !timeout.IsKilled {
+			c.logWithLock(c.log.LogUnexecuted, request)
 		}
-		return nil, timeout.getError()
+		return nil, timeout.GetError()
 	}
-	isDone := func() bool { return isClosed(pending.done) }
+	isDone := func() bool { return signalchan.IsClosed(pending.done) }
 	if connection, direct, route := c.startCall(pending); connection != nil {
 		start, slowCount, pollTime := time.Now(), connection.getSlowCount(request.Op), time.Duration(0)
 		if slowCount.Load() < maxSlowCount {
@@ -132,9 +135,9 @@ func (c *Client) transmitCall(pending *call, start callStart) (*protocol.Reply, 
 		}
 		defer func() { recordLatency(slowCount, time.Since(start)) }()
 	}
-	if !isDone() && !timeout.waitFor(pending.done) {
+	if !isDone() && !timeout.WaitFor(pending.done) {
 		if c.withdrawFromCaches(pending); c.abandonCall(pending) {
-			return nil, timeout.getError()
+			return nil, timeout.GetError()
 		}
 	}
 	return pending.reply, pending.err
@@ -149,67 +152,20 @@ func recordLatency(slowCount *atomic.Int32, latency time.Duration) {
 	}
 }
 
-// selectTokens returns the pool for request. A large write or a locked read needs its
-// parts to release the file's lock, and the calls that wait for that may have every read token.
-func (c *Client) selectTokens(request *protocol.Request) chan struct{} {
-	if request.Op == protocol.OpStage || request.Op == protocol.OpRead && request.StageID != 0 && request.Mode != protocol.BeginLockedRead {
-		return c.partTokens
-	}
-	return c.readTokens
-}
-
-// admitCall takes a slot or a read token, and returns false if the call expires first.
-func (c *Client) admitCall(pending *call, timeout *callTimeout) bool {
-	pending.tokens = c.selectTokens(&pending.request)
-	freeSlots, readTokens := c.freeSlots, pending.tokens
-	if pending.request.Op.IsMutation() {
-		readTokens = nil
-	} else {
-		freeSlots = nil
-	}
-	var reservedSlots chan uint32
-	if isWriteback(&pending.request) {
-		reservedSlots = c.reservedSlots
-	}
-	if reservedSlots != nil || pending.request.Flags&protocol.FlagExclusive != 0 {
-		c.reservation.Do(func() { go c.reserveSlot() })
-	}
-	select { // first without the timer
-	case pending.request.Slot = <-freeSlots:
-		return true
-	case readTokens <- struct{}{}:
-		return true
-	default:
-	}
-	select {
-	case pending.request.Slot = <-freeSlots:
-	case pending.request.Slot = <-reservedSlots:
-		pending.hasReservedSlot = true
-	case readTokens <- struct{}{}:
-	case <-timeout.getExpired():
-		return false
-	}
-	return true
-}
-
-// reserveSlot keeps one slot for writeback. The calls in all others may be
-// waiting for another client, which may be waiting for that writeback.
-func (c *Client) reserveSlot() {
-	select {
-	case slot := <-c.freeSlots:
-		c.reservedSlots <- slot
-	case <-c.ctx.Done():
-	}
+// admitCall takes a slot or a token, and returns false if timeout expires first.
+func (c *Client) admitCall(pending *call, timeout *expiry.Timeout) (isAdmitted bool) {
+	pending.ticket, isAdmitted = c.admission.Admit(&pending.request, timeout)
+	return isAdmitted
 }
 
 // startCall returns the connection that carries the call, or nil. If it also
 // returns a secondary connection or a route to a cache, the caller must send the request with that.
-func (c *Client) startCall(pending *call) (*connection, *secondary, *cacheroute.Call) {
+func (c *Client) startCall(pending *call) (*connection, *secondary.Connection, *cacheroute.Call) {
 	c.mu.Lock()
 	connection := c.connection
 	c.registerLocked(pending)
 	switch {
-	case c.isClosing.Load(), pending.hasFailedWriter(), c.isStaleWritebackLocked(pending):
+	case c.isClosing.Load(), pending.hasFailedWriter(), c.recalls.IsStaleWritebackLocked(&pending.request):
 		c.finishLocked(pending, nil, unix.EIO)
 	case connection != nil:
 		if route := c.routeToCacheLocked(connection, pending); route != nil {
@@ -222,7 +178,7 @@ func (c *Client) startCall(pending *call) (*connection, *secondary, *cacheroute.
 		}
 		c.enqueueWithReleasesLocked(connection, pending)
 	default:
-		trigger(c.dialTrigger)
+		signalchan.Trigger(c.dialTrigger)
 	}
 	isInline := connection != nil && connection.unansweredSize <= rpc.MaxInlineSize
 	c.mu.Unlock()
@@ -254,7 +210,7 @@ func (c *Client) startBoundCallLocked(connection *connection, request *protocol.
 // registerLocked gives the call a new tag and sequence number.
 func (c *Client) registerLocked(pending *call) {
 	c.lastTag++
-	pending.request.Tag, pending.earlierReceivedSize = c.lastTag, c.readWindow.receivedSize
+	pending.request.Tag, pending.earlierReceivedSize = c.lastTag, c.GetReceivedSize()
 	if pending.request.Op.IsMutation() {
 		pending.request.Sequence = c.lastTag
 	}
@@ -269,8 +225,8 @@ func (c *Client) acceptReplyLocked(pending *call, reply *protocol.Reply) {
 	if c.outage.hasAbandonedMove && !pending.isBound {
 		c.refreshAfterAbandonedMoveLocked()
 	}
-	c.holds.addProgram(reply)
-	c.holds.add(reply.GrantedFile, reply.Granted)
+	c.holds.AddProgram(reply)
+	c.holds.Add(reply.GrantedFile, reply.Granted)
 	c.retainLocked(pending, reply)
 	if pending.isRetransmitted {
 		reply.MarkRetransmitted()
@@ -280,39 +236,26 @@ func (c *Client) acceptReplyLocked(pending *call, reply *protocol.Reply) {
 		if reply.Status != protocol.StatusLate {
 			c.recallFailedCallLocked(pending, reply)
 		}
-		c.holds.releaseUnreferencedPages(reply.GrantedFile)
-		c.releaseLocked(reply.GrantedFile, reply.Granted)
+		c.holds.ReleaseUnreferencedPages(reply.GrantedFile)
+		c.holds.Release(reply.GrantedFile, reply.Granted)
 		c.finishLocked(pending, reply, nil)
 	case reply.Status != protocol.StatusLate, pending.isBound:
 		c.finishLocked(pending, reply, nil)
-	case pending.timeout.isKilled:
+	case pending.timeout.IsKilled:
 		c.finishLocked(pending, nil, unix.EINTR)
-	case time.Until(pending.timeout.updateExpiryLocked()) > deadlineMargin:
+	case time.Until(pending.timeout.UpdateExpiryLocked()) > expiry.DeadlineMargin:
 		c.resendLateLocked(pending)
 	default:
-		c.logUnexecutedLocked(&pending.request)
+		c.log.LogUnexecuted(&pending.request)
 		c.finishLocked(pending, nil, unix.ETIMEDOUT)
-	}
-}
-
-// releaseAdmissionLocked frees the call's slot or token.
-func (c *Client) releaseAdmissionLocked(pending *call) {
-	switch {
-	case pending.isBound:
-	case pending.hasReservedSlot:
-		c.reservedSlots <- pending.request.Slot
-	case pending.request.Op.IsMutation():
-		c.freeSlots <- pending.request.Slot
-	default:
-		<-pending.tokens
 	}
 }
 
 // finishLocked settles the call.
 func (c *Client) finishLocked(pending *call, reply *protocol.Reply, err error) {
 	delete(c.calls, pending.request.Tag)
-	c.releaseAdmissionLocked(pending)
-	c.holds.noteFinishedCall()
+	pending.ticket.Release()
+	c.holds.NoteFinishedCall()
 	pending.reply, pending.err = reply, err
 	if pending.isAbandoned && !pending.isExcused {
 		c.settleAbandonedLocked(pending)

@@ -1,5 +1,8 @@
 // Package client makes calls to one volume, exactly once, across lost
 // connections and server restarts. It caches nothing.
+//
+// It has the connections and the calls on them. The rest of a session's state is in the packages
+// expiry, holdcount, retained, writeback, recalls and calllog, which share Client.mu, and in admission, secondary and transfer.
 package client
 
 import (
@@ -14,8 +17,16 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mount/admission"
 	"nelmark.example/nelfs/internal/mount/cacheroute"
 	"nelmark.example/nelfs/internal/mount/caller"
+	"nelmark.example/nelfs/internal/mount/calllog"
+	"nelmark.example/nelfs/internal/mount/expiry"
+	"nelmark.example/nelfs/internal/mount/holdcount"
+	"nelmark.example/nelfs/internal/mount/recalls"
+	"nelmark.example/nelfs/internal/mount/retained"
+	"nelmark.example/nelfs/internal/mount/transfer"
+	"nelmark.example/nelfs/internal/mount/writeback"
 	"nelmark.example/nelfs/internal/sys/spin"
 	"nelmark.example/nelfs/internal/wire/protocol"
 	"nelmark.example/nelfs/internal/wire/rpc"
@@ -51,48 +62,39 @@ type Options struct {
 
 // Client is one session with one volume. It is safe for concurrent use.
 type Client struct {
+	*transfer.Reader
+
 	options       Options
 	logger        *slog.Logger
 	instance      uint64
 	ctx           context.Context // ends at Close
 	cancel        context.CancelFunc
-	lossCount     atomic.Uint64
+	timeouts      *expiry.Tracker
 	isClosing     atomic.Bool
 	isHard        atomic.Bool
 	cacheCounters cacheroute.Counters
-	// overdueCount is the unfinished elements of holds.overdueRecalls.
-	overdueCount atomic.Int32
 	// stopConnections returns once runConnections has, which alone uses attempt until then.
 	stopConnections func()
 	attempt         uint64
 
-	// freeSlots has the slots whose last mutation is settled. readTokens bounds
-	// the other calls, so that the server never stops reading for their number.
-	freeSlots     chan uint32
-	readTokens    chan struct{}
-	partTokens    chan struct{} // see selectTokens
-	reservedSlots chan uint32   // see reserveSlot, which reservation starts
-	reservation   sync.Once
-	dialTrigger   chan struct{} // cuts the reconnection backoff short
+	admission   *admission.Pool
+	dialTrigger chan struct{} // cuts the reconnection backoff short
 
 	// mu guards the fields below and those of each call and connection. It is
 	// never held during I/O, and is taken before the lock inside rpc.Conn.
-	mu           spin.Mutex
-	connection   *connection // nil while disconnected
-	session      uint64
-	witness      protocol.Witness
-	lastHeard    time.Time        // when the last frame arrived
-	lastTag      uint64           // tags double as sequence numbers
-	calls        map[uint64]*call // unanswered calls by tag, abandoned ones included
-	retained     []retainedWrite  // in the order of their positions
-	retainedSize int
-	losses       map[protocol.FileID]*writeLoss
-	writebacks   writebackTable
-	outage       outage
-	holds        holdTable
-	readWindow   readWindow
-	kernel       Kernel
-	diagnostics  diagnostics
+	mu         spin.Mutex
+	connection *connection // nil while disconnected
+	session    uint64
+	witness    protocol.Witness
+	lastHeard  time.Time        // when the last frame arrived
+	lastTag    uint64           // tags double as sequence numbers
+	calls      map[uint64]*call // unanswered calls by tag, abandoned ones included
+	outage     outage
+	retained   retained.Table
+	holds      *holdcount.Table
+	writebacks *writeback.Table
+	recalls    *recalls.Handler
+	log        *calllog.Log
 
 	nextSecondaryDial time.Time
 }
@@ -116,25 +118,15 @@ func newClient(options Options) *Client {
 	}
 	options.MaxTrafficSize = cmp.Or(options.MaxTrafficSize, rpc.MaxTrafficSize)
 	c := &Client{
-		options:       options,
-		logger:        options.Logger.With("volume", options.Volume),
-		instance:      rand.Uint64(),
-		freeSlots:     make(chan uint32, protocol.SlotCount),
-		reservedSlots: make(chan uint32, 1),
-		writebacks:    writebackTable{queues: map[protocol.FileID]*writebackQueue{}},
-		readTokens:    make(chan struct{}, maxReadCount),
-		partTokens:    make(chan struct{}, maxPartCount),
-		dialTrigger:   make(chan struct{}, 1),
-		calls:         map[uint64]*call{},
-		losses:        map[protocol.FileID]*writeLoss{},
-		holds:         newHoldTable(),
-		readWindow:    readWindow{size: initialReadWindow},
-		kernel:        noKernel{},
+		options:     options,
+		logger:      options.Logger.With("volume", options.Volume),
+		instance:    rand.Uint64(),
+		dialTrigger: make(chan struct{}, 1),
+		calls:       map[uint64]*call{},
+		outage:      outage{abandoned: map[*call]slog.Attr{}},
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
-	for slot := range uint32(protocol.SlotCount) {
-		c.freeSlots <- slot
-	}
+	c.createParts()
 	c.SetHard(options.IsHard)
 	c.startMonitoring()
 	return c
@@ -164,10 +156,7 @@ const goodbyeTimeout = time.Second
 // progress fail with EIO, once the pages that WriteBack has taken are written.
 func (c *Client) Close() {
 	c.mu.Lock()
-	c.waitAtShutdownLocked(func() bool { return len(c.writebacks.queues) == 0 })
-	for _, queue := range c.writebacks.queues {
-		c.logLostPagesLocked(&queue.getLastBatch().template, unix.ETIMEDOUT)
-	}
+	c.writebacks.FinishLocked()
 	c.isClosing.Store(true)
 	connection := c.connection
 	c.mu.Unlock()
@@ -183,14 +172,6 @@ func (c *Client) Close() {
 	defer c.mu.Unlock()
 	for _, pending := range c.calls {
 		c.finishLocked(pending, nil, unix.EIO)
-	}
-}
-
-// trigger wakes the receiver of a channel with capacity one, without blocking.
-func trigger(channel chan<- struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
 	}
 }
 

@@ -13,6 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mount/admission"
+	"nelmark.example/nelfs/internal/mount/recalls"
 	"nelmark.example/nelfs/internal/wire/protocol"
 	"nelmark.example/nelfs/internal/wire/rpc"
 )
@@ -58,7 +60,7 @@ func TestCloseFailsSentAndQueuedCalls(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, start := startClient(t, withholdReply), time.Now()
 		var group sync.WaitGroup
-		for range 2 * maxReadCount {
+		for range 2 * admission.MaxReadCount {
 			for _, op := range []protocol.Op{protocol.OpLookup, protocol.OpUnlink} {
 				group.Go(func() {
 					_, err := c.Call(&protocol.Request{Op: op})
@@ -190,7 +192,7 @@ func TestFsyncReportsLostWritesOnOtherDescriptors(t *testing.T) {
 
 // slowKernel drops pages only when isDropped is closed.
 type slowKernel struct {
-	noKernel
+	recalls.NoKernel
 	isDropped chan struct{}
 }
 
@@ -203,7 +205,7 @@ func TestRecalledPageIsNotWrittenBackInANewSession(t *testing.T) {
 		kernel := slowKernel{isDropped: make(chan struct{})}
 		c.SetKernel(kernel)
 		c.mu.Lock()
-		c.startRecallLocked(c.connection, &protocol.Recall{Kind: protocol.HoldPages, Files: []protocol.FileID{{Inode: 1}}})
+		c.recalls.StartLocked(&protocol.Recall{Kind: protocol.HoldPages, Files: []protocol.FileID{{Inode: 1}}})
 		c.session++ // the next Welcome then names another session
 		c.mu.Unlock()
 		resetConnection(c)

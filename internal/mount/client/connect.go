@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mount/expiry"
 	"nelmark.example/nelfs/internal/mount/linkclock"
 	"nelmark.example/nelfs/internal/sys/bootclock"
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -53,7 +54,7 @@ func (c *Client) runConnections(ctx context.Context) {
 			}
 		} else if previous != nil {
 			c.mu.Lock()
-			c.dropAllPagesLocked()
+			c.recalls.DropAllPagesLocked()
 			c.mu.Unlock()
 		}
 		if isRunning() && err.Error() != lastFailure {
@@ -65,7 +66,7 @@ func (c *Client) runConnections(ctx context.Context) {
 		c.mu.Lock()
 		c.outage.notifyProbe()
 		limit := maxIdleBackoff
-		if len(c.calls)+len(c.retained) > 0 {
+		if len(c.calls) > 0 || !c.retained.IsEmpty() {
 			limit = maxBusyBackoff
 		}
 		c.mu.Unlock()
@@ -80,9 +81,9 @@ func (c *Client) runConnections(ctx context.Context) {
 
 // connect dials the server, unless renewed has, and exchanges Hello and Welcome.
 func (c *Client) connect(ctx context.Context, attempt uint64, renewed *connection) (*connection, error) {
-	queued := new(progressRun)
+	queued := new(expiry.Run)
 	defer c.endQueueProgress(queued)
-	ctx, timeout := rpc.WithIdleTimeout(rpc.WithNoticeHandler(ctx, func() { c.acceptQueueNotice(queued) }), silenceTimeout)
+	ctx, timeout := rpc.WithIdleTimeout(rpc.WithNoticeHandler(ctx, func() { c.acceptQueueNotice(queued) }), expiry.SilenceTimeout)
 	defer timeout.Cancel()
 	dial := c.options.Dial
 	if renewed != nil {
@@ -96,11 +97,10 @@ func (c *Client) connect(ctx context.Context, attempt uint64, renewed *connectio
 	stream := rpc.NewConn(socket)
 	stop := context.AfterFunc(ctx, stream.Close)
 	c.mu.Lock()
-	c.holds.pageDrops = slices.DeleteFunc(c.holds.pageDrops, isClosed)
 	hello := protocol.Hello{
 		Version: protocol.Version, Volume: c.options.Volume, NamespacePath: c.options.NamespacePath, MountName: c.options.MountName,
 		Instance: c.instance, Attempt: attempt, Witness: c.witness,
-		HasPages: len(c.holds.pages)+len(c.holds.pageDrops) > 0 || c.hasReadHoldLocked(), // a write must also wait to learn of readers
+		HasPages: c.recalls.MayHavePagesLocked() || c.holds.HasReadHold(), // a write must also wait to learn of readers
 	}
 	c.mu.Unlock()
 	sentAt := bootclock.Now()
@@ -140,20 +140,18 @@ func (c *Client) attachConnection(connection, renewed *connection) (awaited []<-
 	if hasLostSession {
 		c.logger.Error("the session has ended; its locks are lost, and so are unlinked files that only it held open",
 			"remedy", "restart the programs that get EIO; the server's log says whether the lease expired or an administrator evicted this mount")
-		c.holds.stalePageDrops = slices.Clone(c.holds.pageDrops)
-		for _, program := range c.holds.programs {
-			program.IsUnprotected = true
-		}
+		c.recalls.MarkPagesStaleLocked()
+		c.holds.UnprotectPrograms()
 	}
 	c.connection, c.session, c.witness = connection, connection.welcome.Session, connection.welcome.Witness
-	c.discardRetainedLocked(c.witness.Position)
+	c.retained.Discard(c.witness.Position)
 	c.lastHeard, c.outage.ignoresNotices = time.Now(), false
 	connection.observeClockLocked(connection.welcome.Clock, c.lastHeard)
 	for _, tag := range slices.Sorted(maps.Keys(c.calls)) {
 		pending := c.calls[tag]
 		if pending.request.Op.IsMutation() {
 			// A new session has no record of whether it was executed.
-			if hasLostSession && !pending.sentAt.IsZero() || pending.hasFailedWriter() || c.isStaleWritebackLocked(pending) {
+			if hasLostSession && !pending.sentAt.IsZero() || pending.hasFailedWriter() || c.recalls.IsStaleWritebackLocked(&pending.request) {
 				c.finishLocked(pending, nil, unix.EIO)
 				continue
 			}
@@ -161,9 +159,9 @@ func (c *Client) attachConnection(connection, renewed *connection) (awaited []<-
 		}
 		connection.enqueueLocked(pending)
 	}
-	c.beginReassertionLocked(connection)
+	connection.endReassertionLocked = c.recalls.BeginReassertionLocked()
 	go connection.stream.Flush()
-	return awaited, c.holds.restartCounts()
+	return awaited, c.holds.RestartCounts()
 }
 
 // detachConnection fails the calls that were bound to connection.
@@ -173,7 +171,7 @@ func (c *Client) detachConnection(connection *connection) {
 	defer c.mu.Unlock()
 	c.connection = nil
 	close(connection.closed)
-	connection.secondaries.closeAllLocked(c.GetProgress())
+	connection.secondaries.CloseAll(c.timeouts.GetProgress())
 	if router := connection.caches.router; router != nil {
 		router.Close()
 	}
@@ -185,6 +183,26 @@ func (c *Client) detachConnection(connection *connection) {
 	if connection.renewal.socket != nil {
 		c.keepPagesLocked(connection)
 	} else {
-		c.dropAllPagesLocked()
+		c.recalls.DropAllPagesLocked()
 	}
+}
+
+// acceptQueueNotice handles a notice that a connection attempt's handshake is still queued.
+func (c *Client) acceptQueueNotice(queued *expiry.Run) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.outage.ignoresNotices {
+		c.lastHeard = time.Now()
+		c.timeouts.AcceptQueueNoticeLocked(queued, c.lastHeard)
+	}
+}
+
+// endQueueProgress returns the history with which the attempt's connection starts. Further
+// notices count only after a Welcome: or else clients that the server
+// refuses could keep each other queued, and never time out.
+func (c *Client) endQueueProgress(queued *expiry.Run) expiry.History {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.outage.ignoresNotices = c.outage.ignoresNotices || queued.HasStarted()
+	return c.timeouts.NewHistory(queued)
 }

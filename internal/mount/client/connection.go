@@ -3,22 +3,20 @@ package client
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"time"
 
+	"nelmark.example/nelfs/internal/mount/expiry"
 	"nelmark.example/nelfs/internal/mount/linkclock"
+	"nelmark.example/nelfs/internal/mount/secondary"
 	"nelmark.example/nelfs/internal/sys/bootclock"
 	"nelmark.example/nelfs/internal/wire/protocol"
 	"nelmark.example/nelfs/internal/wire/rpc"
 )
 
 const (
-	monitorInterval = time.Second
-	// silenceTimeout ends a connection whose server leaves a ping unanswered.
-	// It outlasts a 10 s server pause, and leaves a call time for a second one.
-	silenceTimeout = 12 * time.Second
-	pingsPerLease  = 6
+	monitorInterval = expiry.TickInterval
+	pingsPerLease   = 6
 )
 
 // connection is the main stream to the server. Client.mu guards the fields below closed.
@@ -38,21 +36,20 @@ type connection struct {
 	// time of bootclock, since the page lease also runs out during a suspend.
 	confirmedAt time.Time
 	// leaseExpiredAt is the latest time at which a reply arrived after the end of the page lease.
-	leaseExpiredAt time.Time
-	isReasserted   bool
-	// endReassertionLocked is nil unless beginReassertionLocked has set it.
+	leaseExpiredAt       time.Time
+	isReasserted         bool
 	endReassertionLocked func()
 	// unansweredSize bounds the bytes that may still be in the socket's send buffer.
 	unansweredSize int
-	reports        reportHistory
-	ownDelay       schedulingDelay
+	reports        expiry.History
 	linkClock      linkclock.Clock
 	features       protocol.Features // those that both sides have
 
-	secondaries secondaryPool
-	bypass      bypassState
-	renewal     renewal
-	caches      cacheState
+	earlyReplies []*protocol.Reply // have overtaken a recall
+	secondaries  secondary.Pool
+	bypass       bypassState
+	renewal      renewal
+	caches       cacheState
 	// These count stream alone, without the secondary connections.
 	lastFrame   time.Time
 	recallCount uint64
@@ -76,8 +73,8 @@ func (c *connection) observeClockLocked(serverClock time.Duration, now time.Time
 // getDeadlineLocked errs on the early side, so the server's clock passes the
 // result before the caller of pending gives up.
 func (c *connection) getDeadlineLocked(pending *call) time.Duration {
-	remaining := pending.timeout.updateExpiryLocked().Sub(c.clockReadAt)
-	return c.serverClock + remaining - max(deadlineMargin, remaining/100*maxClockRatePercent)
+	remaining := pending.timeout.UpdateExpiryLocked().Sub(c.clockReadAt)
+	return c.serverClock + remaining - max(expiry.DeadlineMargin, remaining/100*maxClockRatePercent)
 }
 
 // enqueueLocked stamps and encodes the call.
@@ -133,7 +130,7 @@ func (c *Client) newReceiver(connection *connection) (*rpc.Receiver, error) {
 func (c *Client) acceptMainFrame(connection *connection, reply *protocol.Reply) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	connection.secondaries.isAllowed = reply.AllowsSecondary
+	connection.secondaries.IsAllowed = reply.AllowsSecondary
 	connection.caches.noteFrameLocked(reply, connection.recallCount)
 	isRecall, isReport := reply.Recall != nil, reply.Status == protocol.StatusProgress
 	c.deliverReplyLocked(connection, reply)
@@ -143,7 +140,7 @@ func (c *Client) acceptMainFrame(connection *connection, reply *protocol.Reply) 
 		connection.recallCount++
 		c.deliverEarlyRepliesLocked(connection)
 	case isReport:
-		hasLostCall := c.countReportLocked(&connection.secondaries)
+		hasLostCall := connection.secondaries.CountReport(c.findTimeoutLocked)
 		if hasLostCall {
 			c.nextSecondaryDial = time.Now().Add(secondaryBackoff)
 			connection.stream.Close()
@@ -154,34 +151,28 @@ func (c *Client) acceptMainFrame(connection *connection, reply *protocol.Reply) 
 // deliverReplyLocked handles a frame. A reply then belongs to the goroutine that waits for it.
 func (c *Client) deliverReplyLocked(connection *connection, reply *protocol.Reply) {
 	now := time.Now()
-	history := &connection.reports
-	if history.silenceLength += now.Sub(c.lastHeard); history.silenceLength > maxFrameGap+connection.ownDelay.get(now) {
-		history.silenceEnd = now
-	}
-	if reply.Recall == nil {
-		history.silenceLength = 0
-	}
+	connection.reports.NoteFrame(reply, now.Sub(c.lastHeard), now)
 	c.lastHeard = now
 	connection.observeClockLocked(reply.Clock, c.lastHeard)
 	if reply.Position > c.witness.Position {
 		c.witness.Position, c.witness.Seal = reply.Position, reply.Seal
-		c.discardRetainedLocked(reply.Position)
+		c.retained.Discard(reply.Position)
 	}
 	if reply.Recall != nil {
-		c.holds.noteRecall(reply.Recall)
-		c.startRecallLocked(connection, reply.Recall)
+		c.holds.NoteRecall(reply.Recall)
+		c.recalls.StartLocked(reply.Recall)
 	} else if reply.Status == protocol.StatusProgress {
-		c.acceptProgressLocked(connection, reply)
+		c.timeouts.AcceptReportLocked(&connection.reports, reply, now)
 	} else if reply.Status == protocol.StatusWaiting {
 		c.detachLocked(c.calls[reply.Tag], reply)
 	} else if pending := c.calls[reply.Tag]; pending != nil {
 		answeredAt := bootclock.Now()
 		connection.renewPageLeaseLocked(pending, answeredAt)
-		c.readWindow.noteReply(pending, reply, connection.linkClock.MeasureDelay(reply.Clock, now, answeredAt.Sub(pending.sentAt)), now)
+		c.NoteReply(&pending.request, reply, pending.earlierReceivedSize, connection.linkClock.MeasureDelay(reply.Clock, now, answeredAt.Sub(pending.sentAt)), now)
 		connection.unansweredSize -= pending.sentSize
 		connection.caches.noteReplyLocked(&pending.request, reply, answeredAt.Sub(pending.sentAt))
 		if pending.request.Op == protocol.OpLocate {
-			c.holds.mayHoldDirectory = true
+			c.holds.MayHoldDirectory = true
 		}
 		c.acceptReplyLocked(pending, reply)
 	}
@@ -198,29 +189,27 @@ func (c *Client) monitorConnection(connection *connection) {
 		}
 		c.mu.Lock()
 		unconfirmed := bootclock.Since(connection.confirmedAt)
-		c.holds.pageDrops = slices.DeleteFunc(c.holds.pageDrops, isClosed)
-		isBusy := len(c.retained)+len(c.holds.pages)+len(c.holds.pageDrops) > 0 || c.hasCallForPrimaryLocked()
+		isBusy := !c.retained.IsEmpty() || c.recalls.MayHavePagesLocked() || c.hasCallForPrimaryLocked()
 		if unconfirmed > pageLeaseTime {
-			c.dropAllPagesLocked()
+			c.recalls.DropAllPagesLocked()
 		}
-		c.holds.ageReleases()
+		c.holds.AgeReleases()
 		c.forgetRecallsLocked(connection)
-		connection.ownDelay.noteTick(time.Now())
-		hasStalledCall := c.outage.limit.stalledCount > 0
+		connection.reports.OwnDelay.NoteTick(time.Now())
+		hasStalledCall := c.timeouts.HasStalledCallLocked()
 		isPinging := ping != nil && c.calls[ping.request.Tag] == ping
 		c.checkCongestionLocked(connection, isPinging)
 		silenceLength := min(time.Since(connection.lastFrame), time.Since(connection.bypass.confirmedAt))
-		isSilent := isPinging && time.Now().After(c.getLateRunEndLocked()) &&
-			min(bootclock.Since(ping.sentAt), silenceLength) >= connection.reports.getSilenceTimeout(connection.lastFrame)
+		isSilent := isPinging && time.Now().After(c.timeouts.GetLateRunEndLocked()) &&
+			min(bootclock.Since(ping.sentAt), silenceLength) >= connection.reports.GetSilenceTimeout(connection.lastFrame)
 		// Replies on secondary connections renew the leases, but show nothing about this one.
-		isBypassed := len(connection.secondaries.busy) > 0 || c.lastHeard.After(connection.lastFrame)
-		connection.secondaries.sampleTrafficLocked()
-		connection.secondaries.closeUnusedLocked(c.hasReachedKeyLimit)
+		isBypassed := connection.secondaries.HasCalls() || c.lastHeard.After(connection.lastFrame)
+		connection.secondaries.Sweep(c.options.MaxTrafficSize)
 		c.checkKeyLocked(connection)
 		c.mu.Unlock()
 
 		if hasStalledCall {
-			probeRunQueue()
+			expiry.ProbeRunQueue()
 		}
 		switch {
 		case isSilent:

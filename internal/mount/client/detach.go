@@ -6,12 +6,13 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mount/expiry"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
 // callFrom makes one request of a call whose timeout counts from start. While it
 // waits for another client, it has neither a slot nor a read token.
-func (c *Client) callFrom(request *protocol.Request, writer *Writer, start callStart) (*protocol.Reply, error) {
+func (c *Client) callFrom(request *protocol.Request, writer *Writer, start expiry.Start) (*protocol.Reply, error) {
 	if err := c.announcePages(request, start); err != nil {
 		return nil, err
 	}
@@ -59,35 +60,28 @@ func (c *Client) callFrom(request *protocol.Request, writer *Writer, start callS
 // mutation under its sequence number, so the call is not retransmitted.
 func (c *Client) detachLocked(pending *call, notice *protocol.Reply) {
 	if pending != nil && !pending.isBound {
-		c.releaseAdmissionLocked(pending)
+		pending.ticket.Release()
 		pending.isBound, pending.detachedAt = true, time.Now()
-		if notice.Count != protocol.CreditedWait {
-			c.suspendCreditLocked(pending.timeout)
+		if pending.timeout == nil {
+			return
 		}
-		if pending.timeout != nil {
-			pending.timeout.isDetached = true
+		pending.timeout.IsDetached = true
+		if notice.Count != protocol.CreditedWait { // the server's progress does not shorten a wait for another client
+			pending.timeout.SuspendCreditLocked()
 		}
-	}
-}
-
-// suspendCreditLocked makes a wait for another client count toward the timeout,
-// since the server's progress does not shorten it. timeout may be nil.
-func (c *Client) suspendCreditLocked(timeout *callTimeout) {
-	if timeout != nil {
-		timeout.start = callStart{time: c.GetProgress().PostponeStart(timeout.start.time, timeout.start.progress)}
 	}
 }
 
 // resumeCredit returns the start for the request that follows finished.
-func (c *Client) resumeCredit(finished *call, start callStart) callStart {
-	if finished.detachedAt.IsZero() || finished.timeout.start.progress != nil { // its credit was not suspended
+func (c *Client) resumeCredit(finished *call, start expiry.Start) expiry.Start {
+	if finished.detachedAt.IsZero() || finished.timeout.Start.Progress != nil { // its credit was not suspended
 		return start
 	}
-	return callStart{finished.timeout.start.time, c.GetProgress()}
+	return expiry.Start{Time: finished.timeout.Start.Time, Progress: c.timeouts.GetProgress()}
 }
 
 // awaitRecalls completes the reply to a mutation that other clients may not see yet.
-func (c *Client) awaitRecalls(mutation *protocol.Request, reply *protocol.Reply, start callStart) (*protocol.Reply, error) {
+func (c *Client) awaitRecalls(mutation *protocol.Request, reply *protocol.Reply, start expiry.Start) (*protocol.Reply, error) {
 	request := &protocol.Request{Op: protocol.OpAwaitRecalls, Caller: protocol.Credentials{UID: mutation.Caller.UID}, Target: mutation.Target, Offset: mutation.Sequence}
 	request.SetWaitingThread(mutation.GetWaitingThread())
 	if isRepeated(mutation) {

@@ -1,11 +1,8 @@
 package client
 
 import (
-	"maps"
-	"slices"
-
-	"golang.org/x/sys/unix"
-
+	"nelmark.example/nelfs/internal/mount/holdcount"
+	"nelmark.example/nelfs/internal/mount/retained"
 	"nelmark.example/nelfs/internal/sys/bootclock"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -21,17 +18,11 @@ type SessionState struct {
 	Witness                                        protocol.Witness
 	Holds                                          []protocol.Hold // with the counts that callers have not released
 	HasStalePages                                  bool            // from a session that has ended
-	Writers                                        []WriterState
+	Writers                                        []retained.Writer
 	AbandonedCalls, RetainedWrites                 []CallState
-	Losses                                         []LossState
-	Programs                                       []ProgramState
+	Losses                                         []retained.Loss
+	Programs                                       []holdcount.Program
 	Writebacks                                     []protocol.Request // the pages that WriteBack has acknowledged, in order
-}
-
-// WriterState is a Writer.
-type WriterState struct {
-	SeenLoss                 uint64
-	HasFailed, HasLostWrites bool
 }
 
 // CallState is an abandoned call or a retained write.
@@ -40,14 +31,6 @@ type CallState struct {
 	WriterIndex int // in SessionState.Writers; -1 without a Writer
 	IsSent      bool
 	Position    uint64 // of a retained write
-}
-
-// LossState is a writeLoss.
-type LossState struct {
-	File                      protocol.FileID
-	Number                    uint64
-	IsReported, MustFailClose bool
-	Errno                     unix.Errno
 }
 
 // GetVolume returns the name of the volume.
@@ -64,11 +47,11 @@ func (c *Client) Resume() { c.startConnections() }
 func (c *Client) DropInheritedPages(files []protocol.FileID, areStale bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if files = slices.AppendSeq(files, maps.Keys(c.writebacks.queues)); len(files) > 0 {
-		c.startRecallLocked(nil, &protocol.Recall{Kind: protocol.HoldPages, Files: files})
+	if files = append(files, c.writebacks.ListFilesLocked()...); len(files) > 0 {
+		c.recalls.StartLocked(&protocol.Recall{Kind: protocol.HoldPages, Files: files})
 	}
 	if areStale {
-		c.holds.stalePageDrops = slices.Clone(c.holds.pageDrops)
+		c.recalls.MarkPagesStaleLocked()
 	}
 }
 
@@ -79,38 +62,39 @@ func (c *Client) Export(writers []*Writer) SessionState {
 	defer c.mu.Unlock()
 	state := SessionState{
 		Volume: c.options.Volume, MountName: c.options.MountName, Instance: c.instance, Attempt: c.attempt,
-		Session: c.session, LastTag: c.lastTag, LossCount: c.lossCount.Load(), Witness: c.witness, Writebacks: c.exportWritebacksLocked(),
-		HasStalePages: slices.ContainsFunc(c.holds.stalePageDrops, func(done <-chan struct{}) bool { return !isClosed(done) }),
+		Session: c.session, LastTag: c.lastTag, Witness: c.witness, Writebacks: c.writebacks.ExportLocked(),
+		HasStalePages: c.recalls.HasStalePagesLocked(),
 	}
-	indexes := map[*Writer]int{nil: -1}
-	addWriter := func(w *Writer) int {
+	indexes := map[*retained.Writer]int{nil: -1}
+	addWriter := func(w *retained.Writer) int {
 		if _, exists := indexes[w]; !exists {
 			indexes[w] = len(state.Writers)
-			state.Writers = append(state.Writers, WriterState{w.seenLoss, w.hasFailed, w.hasLostWrites})
+			state.Writers = append(state.Writers, *w)
 		}
 		return indexes[w]
 	}
 	for _, writer := range writers {
-		addWriter(writer)
+		addWriter(writer.getState())
 	}
 	for _, pending := range c.calls {
 		if pending.isAbandoned && !pending.isExcused { // an excused call has no effect to settle
-			state.AbandonedCalls = append(state.AbandonedCalls, CallState{Request: pending.request, WriterIndex: addWriter(pending.writer), IsSent: !pending.sentAt.IsZero()})
+			state.AbandonedCalls = append(state.AbandonedCalls, CallState{Request: pending.request, WriterIndex: addWriter(pending.writer.getState()), IsSent: !pending.sentAt.IsZero()})
 		}
 	}
-	for _, write := range c.retained {
-		state.RetainedWrites = append(state.RetainedWrites, CallState{Request: write.request, WriterIndex: addWriter(write.writer), Position: write.position})
+	for _, write := range c.retained.ListWrites() {
+		state.RetainedWrites = append(state.RetainedWrites, CallState{Request: write.Request, WriterIndex: addWriter(write.Writer), Position: write.Position})
 	}
-	for key, counts := range c.holds.counts {
-		state.Holds = append(state.Holds, protocol.Hold{File: key.file, Kind: key.kind, Count: counts.local})
-	}
-	for _, program := range c.holds.programs {
-		state.Programs = append(state.Programs, *program)
-	}
-	for file, loss := range c.losses {
-		state.Losses = append(state.Losses, LossState{file, loss.number, loss.isReported, loss.mustFailClose, loss.errno})
-	}
+	state.Holds, state.Programs = c.holds.Export()
+	state.Losses, state.LossCount = c.retained.ExportLosses()
 	return state
+}
+
+// getState returns nil for a nil Writer.
+func (w *Writer) getState() *retained.Writer {
+	if w == nil {
+		return nil
+	}
+	return &w.state
 }
 
 // Import returns a suspended Client, and the Writers of state.
@@ -120,30 +104,19 @@ func Import(options Options, state *SessionState) (*Client, []*Writer) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.instance, c.attempt, c.session, c.lastTag, c.witness = state.Instance, state.Attempt, state.Session, state.LastTag, state.Witness
-	c.lossCount.Store(state.LossCount)
+	c.retained.ImportLosses(state.Losses, state.LossCount)
+	c.holds.Import(state.Holds, state.Programs)
 	writers := make([]*Writer, len(state.Writers))
 	for index, w := range state.Writers {
-		writers[index] = &Writer{client: c, seenLoss: w.SeenLoss, hasFailed: w.HasFailed, hasLostWrites: w.HasLostWrites}
+		writers[index] = &Writer{client: c, state: retained.Writer{SeenLoss: w.SeenLoss, HasFailed: w.HasFailed, HasLostWrites: w.HasLostWrites}}
 	}
 	for _, abandoned := range state.AbandonedCalls {
 		c.importCallLocked(&abandoned, writers)
 	}
 	for _, write := range state.RetainedWrites {
-		c.retained = append(c.retained, retainedWrite{writer: writers[write.WriterIndex], request: write.Request, position: write.Position})
-		c.retainedSize += len(write.Request.Data)
-		writers[write.WriterIndex].retainedCount++
+		c.retained.Add(retained.Write{Writer: &writers[write.WriterIndex].state, Request: write.Request, Position: write.Position})
 	}
-	c.holds.mayHoldDirectory = len(state.Holds) > 0
-	for _, hold := range state.Holds {
-		c.holds.counts[holdKey{hold.File, hold.Kind}] = holdCounts{local: hold.Count}
-	}
-	for _, program := range state.Programs {
-		c.holds.programs[program.File] = &program
-	}
-	for _, loss := range state.Losses {
-		c.losses[loss.File] = &writeLoss{number: loss.Number, isReported: loss.IsReported, errno: loss.Errno, mustFailClose: loss.MustFailClose}
-	}
-	c.importWritebacksLocked(state.Writebacks)
+	c.writebacks.ImportLocked(state.Writebacks)
 	return c, writers
 }
 
@@ -156,19 +129,7 @@ func (c *Client) importCallLocked(state *CallState, writers []*Writer) {
 	if state.IsSent {
 		pending.sentAt = bootclock.Now()
 	}
-	if pending.request.Op.IsMutation() {
-		for slot := <-c.freeSlots; slot != pending.request.Slot; slot = <-c.freeSlots {
-			c.freeSlots <- slot
-		}
-	} else {
-		select { // either pool, since CallState names none
-		case c.readTokens <- struct{}{}:
-			pending.tokens = c.readTokens
-		case c.partTokens <- struct{}{}:
-			pending.tokens = c.partTokens
-		}
-	}
+	pending.ticket = c.admission.AdmitInherited(&pending.request)
 	c.calls[pending.request.Tag] = pending
-	c.outage.abandonedCount++
-	c.diagnostics.abandoned[pending] = c.describeCallLocked(&pending.request)
+	c.outage.abandoned[pending] = c.log.DescribeCall(&pending.request)
 }

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mount/expiry"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -25,31 +26,19 @@ func (c *Client) SetHard(isHard bool) { c.isHard.Store(isHard) }
 // IsHard reports whether calls wait for as long as the server is away.
 func (c *Client) IsHard() bool { return c.isHard.Load() && !c.isClosing.Load() }
 
-// HasWaitExpired reports whether timeout has passed since start, for a wait that depends on
-// other calls. On a hard mount it must also have passed without a stalled call.
-func (c *Client) HasWaitExpired(start time.Time, timeout time.Duration) bool {
-	if time.Since(start) < timeout {
-		return false
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	limit := &c.outage.limit
-	return !c.IsHard() || limit.stalledCount+c.outage.abandonedCount == 0 && time.Since(limit.lastStallEnd) >= timeout
-}
-
 // waitUntilServerIsHeard keeps a hard mount's mutation off a connection that is probably dead. A fatal
 // signal can still cancel it then, and a new session can still send it. It returns false if timeout expires first.
-func (c *Client) waitUntilServerIsHeard(timeout *callTimeout) bool {
-	if !c.IsHard() || !timeout.call.request.Op.IsMutation() {
+func (c *Client) waitUntilServerIsHeard(request *protocol.Request, timeout *expiry.Timeout) bool {
+	if !c.IsHard() || !request.Op.IsMutation() {
 		return true
 	}
 	isSuspect := func() bool {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		return timeout.isHardLocked() && c.connection != nil && c.outage.limit.stalledCount > 0 && c.isServerSilentLocked()
+		return timeout.IsHardLocked() && c.connection != nil && c.timeouts.HasStalledCallLocked() && c.timeouts.IsServerSilentLocked()
 	}
 	for isSuspect() {
-		if !timeout.sleep(hardPollInterval) {
+		if !timeout.Sleep(hardPollInterval) {
 			return false
 		}
 	}
@@ -66,22 +55,18 @@ func (c *Client) mustRepeatAfterTimeout(request *protocol.Request, reply *protoc
 }
 
 // waitToRepeat follows mustRepeatAfterTimeout, and gives EINTR if the request's thread has been killed.
-func (c *Client) waitToRepeat(request *protocol.Request, reply *protocol.Reply, start callStart) error {
+func (c *Client) waitToRepeat(request *protocol.Request, reply *protocol.Reply, start expiry.Start) error {
 	c.mu.Lock()
-	c.releaseLocked(reply.GrantedFile, reply.Granted)
-	c.logHardWaitLocked(request, time.Since(start.time))
+	c.holds.Release(reply.GrantedFile, reply.Granted)
+	c.log.LogHardWait(request, time.Since(start.Time))
 	c.mu.Unlock()
-	if !c.isKilled(request) {
+	if !c.timeouts.IsThreadKilled(request) {
 		time.Sleep(hardRetryDelay)
 	}
-	if c.isKilled(request) {
+	if c.timeouts.IsThreadKilled(request) {
 		return unix.EINTR
 	}
 	return nil
-}
-
-func (c *Client) isKilled(request *protocol.Request) bool {
-	return request.GetWaitingThread() != 0 && c.options.IsKilled(request.GetWaitingThread())
 }
 
 // waitForConnection is the part of a lock wait that a hard mount spends in an outage. It gives EINTR once ctx ends.

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mount/expiry"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -92,7 +93,7 @@ func TestOnlyUnsentMutationMovesToNewSession(t *testing.T) {
 		f.session.Store(2)
 		var calls sync.WaitGroup
 		calls.Go(func() {
-			time.Sleep(silenceTimeout / 2) // the connection is still open
+			time.Sleep(expiry.SilenceTimeout / 2) // the connection is still open
 			_, err := f.callAsThread(2, protocol.OpUnlink)
 			assert.NoError(t, err)
 		})

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"nelmark.example/nelfs/internal/mount/cacheroute"
-	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
 // State describes a Client.
@@ -38,9 +37,9 @@ func (c *Client) readState() State {
 		cacheCount = len(c.connection.caches.servers)
 	}
 	return State{
-		Volume: c.options.Volume, Server: c.diagnostics.server, IsConnected: c.connection != nil,
-		PendingCount: len(c.calls), AbandonedCount: c.outage.abandonedCount, BusySlotCount: protocol.SlotCount - len(c.freeSlots) - len(c.reservedSlots),
-		HoldCount: len(c.holds.counts), RetainedSize: c.retainedSize, CacheCount: cacheCount, CacheCounters: &c.cacheCounters,
+		Volume: c.options.Volume, Server: c.log.GetServer(), IsConnected: c.connection != nil,
+		PendingCount: len(c.calls), AbandonedCount: len(c.outage.abandoned), BusySlotCount: c.admission.CountBusySlots(),
+		HoldCount: c.holds.Count(), RetainedSize: c.retained.GetSize(), CacheCount: cacheCount, CacheCounters: &c.cacheCounters,
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mount/expiry"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -36,9 +37,9 @@ func (c *Client) WaitForLock(ctx context.Context, request *protocol.Request) err
 	}
 	// The timeout counts from the server's last sign of life.
 	c.mu.Lock()
-	silence := min(time.Since(c.lastHeard), silenceTimeout+2*monitorInterval)
+	silence := min(time.Since(c.lastHeard), expiry.SilenceTimeout+2*monitorInterval)
 	c.mu.Unlock()
 	wait.Op = protocol.OpTestLock
-	_, err := c.callFrom(&wait, nil, callStart{time.Now().Add(-silence), c.GetProgress()})
+	_, err := c.callFrom(&wait, nil, expiry.Start{Time: time.Now().Add(-silence), Progress: c.timeouts.GetProgress()})
 	return err
 }

@@ -1,12 +1,15 @@
 package client
 
 import (
+	"log/slog"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mount/expiry"
+	"nelmark.example/nelfs/internal/sys/signalchan"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -18,18 +21,15 @@ const (
 
 // outage lasts while any abandoned call is unanswered, which covers a hung disk behind
 // a live connection too. Meanwhile a call that has no time left fails at once: the kernel queues
-// callers behind inode locks, so even minTimeout for each in turn would add up to minutes.
+// callers behind inode locks, so even expiry.MinTimeout for each in turn would add up to minutes.
 type outage struct {
-	abandonedCount int
-	changed        chan struct{} // closed when it ends or a dial fails; nil if no probe waits
-	nextProbe      time.Time
+	abandoned map[*call]slog.Attr // the descriptions of those calls
+	changed   chan struct{}       // closed when it ends or a dial fails; nil if no probe waits
+	nextProbe time.Time
 	// hasAbandonedMove: no reply has arrived since a rename or rmdir was abandoned.
 	hasAbandonedMove bool
-	ignoresNotices   bool // see endQueueProgress
-	limit            systemCallLimit
-	kills            killWatch
-	progress         atomic.Pointer[Progress] // written under Client.mu
-	barrier          atomic.Pointer[call]     // the ping that follows the latest resent call
+	ignoresNotices   bool                 // see endQueueProgress
+	barrier          atomic.Pointer[call] // the ping that follows the latest resent call
 }
 
 func (o *outage) notifyProbe() {
@@ -43,30 +43,16 @@ func (o *outage) notifyProbe() {
 func (c *Client) IsInOutage() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.outage.abandonedCount > 0 && !c.IsHard()
-}
-
-// isServerSilentLocked has meaning only while a call is unanswered, since an idle connection carries few pings.
-func (c *Client) isServerSilentLocked() bool { return time.Since(c.lastHeard) > maxFrameGap }
-
-// hasTimeLeftLocked takes minTimeout from a call that starts in an outage, and reports whether it may wait at all.
-// A request without a thread belongs to a background task or follows one that has waited, and does not wait for a silent server.
-func (t *callTimeout) hasTimeLeftLocked() bool {
-	if !t.isHardLocked() && (t.call.request.IsOverdue() || t.threadID == 0 && t.client.isServerSilentLocked()) {
-		return false
-	}
-	now := time.Now()
-	t.expiry = now
-	return t.updateExpiryLocked().After(now)
+	return len(c.outage.abandoned) > 0 && !c.IsHard()
 }
 
 // isAvailable reports whether a new call may start. Of those that have no time
 // left, one at a time briefly waits for an immediate attempt to reconnect, so that
 // the first call after the server's return succeeds.
-func (c *Client) isAvailable(timeout *callTimeout) bool {
+func (c *Client) isAvailable(timeout *expiry.Timeout) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.outage.abandonedCount == 0 || timeout.hasTimeLeftLocked() {
+	if len(c.outage.abandoned) == 0 || timeout.HasTimeLeftLocked() {
 		return true
 	}
 	start := time.Now()
@@ -75,7 +61,7 @@ func (c *Client) isAvailable(timeout *callTimeout) bool {
 			return false
 		}
 		c.outage.changed = make(chan struct{})
-		trigger(c.dialTrigger)
+		signalchan.Trigger(c.dialTrigger)
 	}
 	changed := c.outage.changed
 	c.mu.Unlock()
@@ -88,8 +74,8 @@ func (c *Client) isAvailable(timeout *callTimeout) bool {
 		c.outage.notifyProbe()
 	}
 	c.outage.nextProbe = time.Now().Add(probePauseFactor * time.Since(start))
-	timeout.expiry = time.Now().Add(minTimeout)
-	return c.outage.abandonedCount == 0
+	timeout.RestartMinTimeoutLocked()
+	return len(c.outage.abandoned) == 0
 }
 
 // abandonCall starts an outage, unless the call is excused. It returns false if the call had just finished.
@@ -101,19 +87,18 @@ func (c *Client) abandonCall(pending *call) bool {
 	}
 	pending.isAbandoned = true
 	switch {
-	case pending.timeout.isCanceled:
+	case pending.timeout.IsCanceled:
 		if pending.isExcused = true; pending.sentAt.IsZero() {
 			c.finishLocked(pending, nil, unix.EINTR)
 			return true
 		}
-	case pending.isBound && !c.isServerSilentLocked(): // a wait for another client says nothing about a server that is still heard
+	case pending.isBound && !c.timeouts.IsServerSilentLocked(): // a wait for another client says nothing about a server that is still heard
 		pending.isExcused = true
-		c.logger.Error("call timed out while it waited for another client", c.describeCallLocked(&pending.request),
+		c.logger.Error("call timed out while it waited for another client", c.log.DescribeCall(&pending.request),
 			"remedy", "find the silent client with `nelfs status`")
 	default:
-		c.outage.abandonedCount++
 		c.outage.hasAbandonedMove = c.outage.hasAbandonedMove || mayMoveDirectory(&pending.request) && !pending.sentAt.IsZero()
-		c.logAbandonedLocked(pending)
+		c.outage.abandoned[pending] = c.log.LogAbandoned(&pending.request)
 	}
 	// Keep only what a retransmission needs, in memory that the caller does not own.
 	pending.copyDeferrableDataLocked()
@@ -132,9 +117,12 @@ func (c *Client) abandonCall(pending *call) bool {
 }
 
 func (c *Client) settleAbandonedLocked(pending *call) {
-	if c.outage.abandonedCount--; c.outage.abandonedCount == 0 {
+	description := c.outage.abandoned[pending]
+	if delete(c.outage.abandoned, pending); len(c.outage.abandoned) == 0 {
 		c.outage.notifyProbe()
 		c.refreshDirectoriesLocked() // an abandoned call, or a recall whose refresh has failed, may have moved one
 	}
-	c.logOutcomeLocked(pending)
+	if pending.request.Op.IsMutation() {
+		c.log.LogOutcome(description, pending.reply)
+	}
 }

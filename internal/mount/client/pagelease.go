@@ -67,12 +67,12 @@ func (c *Client) repeatPageReadLocked(answered *call, reply *protocol.Reply) boo
 	if !isQuery && reply.Errno == 0 && reply.Offset != 0 {
 		late.unconfirmed, answered.request.Length = reply, 0
 	}
-	c.holds.queueRelease(reply.GrantedFile, protocol.HoldPages, 1) // the kernel gets no page from reply
-	if !c.connection.isOverloadedLocked() {
+	c.holds.QueueRelease(reply.GrantedFile, protocol.HoldPages, 1) // the kernel gets no page from reply
+	if !c.connection.reports.IsOverloaded() {
 		late.replyCount++
 	}
 	if late.replyCount >= maxLateReplyCount && !c.IsHard() {
-		c.logger.Error("page read failed, since each reply arrived after the end of the page lease", c.describeCallLocked(&answered.request),
+		c.logger.Error("page read failed, since each reply arrived after the end of the page lease", c.log.DescribeCall(&answered.request),
 			"remedy", "map and execute files over a link whose round trip takes less than "+pageLeaseTime.String())
 		c.finishLocked(answered, nil, unix.ETIMEDOUT)
 		return true
@@ -82,10 +82,4 @@ func (c *Client) repeatPageReadLocked(answered *call, reply *protocol.Reply) boo
 		c.delayNewCallsLocked()
 	}
 	return true
-}
-
-// isOverloadedLocked reports whether a lack of CPU time, on either host, may be what delays replies.
-func (c *connection) isOverloadedLocked() bool {
-	now := time.Now()
-	return now.Sub(c.reports.lastOverload) < recoveryTime || c.ownDelay.get(now) > monitorInterval/2
 }

@@ -83,7 +83,7 @@ func TestAbandonedPageReadKeepsNoHold(t *testing.T) {
 		c.acceptMainFrame(c.connection, &protocol.Reply{Tag: <-tags, Granted: protocol.HoldPages, GrantedFile: mappedFile.ID})
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		require.Empty(t, c.holds.pages)
-		require.Equal(t, []protocol.Hold{{File: mappedFile.ID, Kind: protocol.HoldPages, Count: 1}}, c.holds.releases)
+		require.Empty(t, c.holds.ListPageFiles())
+		require.Equal(t, []protocol.Hold{{File: mappedFile.ID, Kind: protocol.HoldPages, Count: 1}}, c.holds.TakeRequests(true)[0].Holds)
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mount/admission"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -23,7 +24,7 @@ func TestLockHolderNeedsNoReadToken(t *testing.T) {
 			}
 			return &protocol.Reply{}
 		})
-		for range maxReadCount {
+		for range admission.MaxReadCount {
 			go func() { _, _ = c.Call(&protocol.Request{Op: protocol.OpLookup}) }()
 		}
 		synctest.Wait()

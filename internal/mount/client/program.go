@@ -3,6 +3,7 @@ package client
 import (
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mount/expiry"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -10,28 +11,10 @@ import (
 // that has outlasted that would continue in another program's code. So until a new session has the hold
 // again, each read into the program's pages is followed by a check of its version.
 
-// ProgramState is a file with HoldExecute. Client.mu guards it.
-type ProgramState struct {
-	File protocol.FileID
-	// These are from the first execution.
-	Size       uint64
-	ModifyTime protocol.Timestamp
-	// IsUnprotected: a session has ended since the file was last known to be unchanged.
-	IsUnprotected bool
-}
-
-// addProgram records the version of the file that reply opens for execution, if it does.
-func (t *holdTable) addProgram(reply *protocol.Reply) {
-	if file := reply.GrantedFile; reply.Granted&protocol.HoldExecute != 0 && t.programs[file] == nil && len(reply.Entries) > 0 {
-		attributes := &reply.GetLastEntry().Attributes
-		t.programs[file] = &ProgramState{File: file, Size: attributes.Size, ModifyTime: attributes.ModifyTime}
-	}
-}
-
 // checkProgramVersion follows a successful read into the page cache, and gives EIO if a running program has been overwritten.
-func (c *Client) checkProgramVersion(read *protocol.Request, start callStart) error {
+func (c *Client) checkProgramVersion(read *protocol.Request, start expiry.Start) error {
 	c.mu.Lock()
-	program, connection := c.holds.programs[read.Target.Base.ID], c.connection
+	program, connection := c.holds.FindProgram(read.Target.Base.ID), c.connection
 	isUnprotected, isReasserted := program != nil && program.IsUnprotected, connection != nil && connection.isReasserted
 	c.mu.Unlock()
 	if !isUnprotected {
@@ -45,12 +28,12 @@ func (c *Client) checkProgramVersion(read *protocol.Request, start callStart) er
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.releaseLocked(reply.GrantedFile, reply.Granted)
+	c.holds.Release(reply.GrantedFile, reply.Granted)
 	if reply.Errno != 0 {
 		return reply.Errno
 	}
 	if current := &reply.GetLastEntry().Attributes; current.Size != program.Size || current.ModifyTime != program.ModifyTime {
-		c.logger.Error("a running program was changed while this mount had no session; its page faults give SIGBUS", c.describeCallLocked(read),
+		c.logger.Error("a running program was changed while this mount had no session; its page faults give SIGBUS", c.log.DescribeCall(read),
 			"remedy", "end the processes that run it, and start them again; `nelfs volume set --lease` protects programs through longer outages")
 		return unix.EIO
 	}

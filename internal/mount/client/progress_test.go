@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mount/expiry"
 	"nelmark.example/nelfs/internal/wire/protocol"
 	"nelmark.example/nelfs/internal/wire/rpc"
 )
@@ -137,8 +138,8 @@ func TestCallOutlastsTheClientsOwnDelay(t *testing.T) {
 	const delay = CallTimeout + 10*time.Second
 	for _, isAnswered := range []bool{true, false} {
 		synctest.Test(t, func(t *testing.T) {
-			defer lateRunEnd.Store(nil)
-			lateRunEnd.Store(nil)
+			defer expiry.LateRunEnd.Store(nil)
+			expiry.LateRunEnd.Store(nil)
 			var tickCount, dialCount atomic.Int32
 			start := time.Now()
 			serve := func(stream *rpc.Conn) {
@@ -179,7 +180,7 @@ func TestCallOutlastsTheClientsOwnDelay(t *testing.T) {
 				require.EqualValues(t, 1, dialCount.Load())
 			} else {
 				require.ErrorIs(t, err, unix.ETIMEDOUT)
-				require.LessOrEqual(t, time.Since(start), monitorInterval+delay+maxFrameGap)
+				require.LessOrEqual(t, time.Since(start), monitorInterval+delay+expiry.MaxFrameGap)
 			}
 		})
 	}
@@ -187,11 +188,11 @@ func TestCallOutlastsTheClientsOwnDelay(t *testing.T) {
 
 func TestProgressPostponesACallAfterTheOwnDelayOfItsProcess(t *testing.T) {
 	const delay, hangTime = 2 * CallTimeout, 5 * time.Minute
-	lateRunEnd.Store(nil)
-	defer lateRunEnd.Store(nil)
+	expiry.LateRunEnd.Store(nil)
+	defer expiry.LateRunEnd.Store(nil)
 	failureTime := measureTimeout(t, func(clock time.Duration) time.Duration {
 		if clock < delay { // another Client's ticks are late, and this one sees no progress
-			lateRunEnd.Store(new(time.Now().Add(maxFrameGap)))
+			expiry.LateRunEnd.Store(new(time.Now().Add(expiry.MaxFrameGap)))
 			return 0
 		}
 		return min(clock, hangTime)
@@ -201,12 +202,12 @@ func TestProgressPostponesACallAfterTheOwnDelayOfItsProcess(t *testing.T) {
 
 func TestCallOutlastsAnOwnDelayInTheRunQueue(t *testing.T) {
 	const delay = 2 * CallTimeout
-	defer probeStart.Store(nil)
+	defer expiry.ProbeStart.Store(nil)
 	failureTime := measureTimeout(t, func(clock time.Duration) time.Duration {
-		if probeStart.Store(nil); clock < delay { // a probe has been waiting since the start
-			probeStart.Store(new(time.Now().Add(-clock)))
+		if expiry.ProbeStart.Store(nil); clock < delay { // a probe has been waiting since the start
+			expiry.ProbeStart.Store(new(time.Now().Add(-clock)))
 		}
 		return 0
 	})
-	require.InDelta(t, delay.Seconds(), failureTime.Seconds(), (monitorInterval + minTimeout).Seconds())
+	require.InDelta(t, delay.Seconds(), failureTime.Seconds(), (monitorInterval + expiry.MinTimeout).Seconds())
 }

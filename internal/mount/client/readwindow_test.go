@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"nelmark.example/nelfs/internal/mount/transfer"
 	"nelmark.example/nelfs/internal/wire/protocol"
 	"nelmark.example/nelfs/internal/wire/rpc"
 )
@@ -122,7 +123,7 @@ func TestReadWindowGrowsWithoutCongestion(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			link.bytesPerSecond = 1 << 30
 			link.readPages(t, 1, windowCount)
-			require.LessOrEqual(t, link.readCount.Load(), int64(windowCount*maxParallelPartCount+1))
+			require.LessOrEqual(t, link.readCount.Load(), int64(windowCount*transfer.MaxParallelPartCount+1))
 		})
 	}
 }

@@ -9,12 +9,13 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mount/recalls"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
 // countingKernel counts the calls of DropPages, which block until unblocked is closed.
 type countingKernel struct {
-	noKernel
+	recalls.NoKernel
 	dropCount atomic.Int32
 	unblocked chan struct{}
 }
@@ -26,7 +27,7 @@ func (k *countingKernel) DropPages([]protocol.FileID) {
 
 func recallPages(c *Client, inode uint64) {
 	c.mu.Lock()
-	c.startRecallLocked(c.connection, &protocol.Recall{Kind: protocol.HoldPages, Files: []protocol.FileID{{Inode: inode}}})
+	c.recalls.StartLocked(&protocol.Recall{Kind: protocol.HoldPages, Files: []protocol.FileID{{Inode: inode}}})
 	c.mu.Unlock()
 	synctest.Wait()
 }
@@ -42,7 +43,7 @@ func TestRecallsAreBoundedAndCoalesced(t *testing.T) {
 		blockedCount := kernel.dropCount.Load()
 		close(kernel.unblocked)
 		synctest.Wait()
-		require.EqualValues(t, getRecallLimits(protocol.HoldPages).workerCount, blockedCount)
+		require.EqualValues(t, recalls.MaxPageWorkerCount, blockedCount)
 		require.Equal(t, fileCount+blockedCount, kernel.dropCount.Load(), "only a drop that had begun is repeated")
 	})
 }
@@ -70,11 +71,11 @@ func TestOverdueRecallDelaysCallsUntilItIsHandled(t *testing.T) {
 		require.NoError(t, c.WaitForOverdueRecalls(recalled))
 		require.Zero(t, time.Since(start), "the other client still waits for this recall")
 		c.mu.Lock()
-		c.startRecallLocked(c.connection, &protocol.Recall{Kind: protocol.HoldPages | protocol.RecallOverdue, Files: []protocol.FileID{recalled}})
+		c.recalls.StartLocked(&protocol.Recall{Kind: protocol.HoldPages | protocol.RecallOverdue, Files: []protocol.FileID{recalled}})
 		c.mu.Unlock()
 		for range 2 {
 			require.NoError(t, c.WaitForOverdueRecalls(other))
-			require.Equal(t, overdueDelay, time.Since(start))
+			require.Equal(t, recalls.OverdueDelay, time.Since(start))
 		}
 		require.ErrorIs(t, c.WaitForOverdueRecalls(recalled), unix.ETIMEDOUT)
 		close(kernel.unblocked)

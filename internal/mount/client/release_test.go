@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"nelmark.example/nelfs/internal/mount/holdcount"
 	"nelmark.example/nelfs/internal/wire/protocol"
 	"nelmark.example/nelfs/internal/wire/rpc"
 )
@@ -89,7 +90,7 @@ func (f *releaseFixture) recall(number uint64, kind protocol.HoldSet, inode uint
 }
 
 func (f *releaseFixture) requirePromptRelease(holdCount int) *protocol.Request {
-	time.Sleep(promptReleaseDelay)
+	time.Sleep(holdcount.PromptReleaseDelay)
 	synctest.Wait()
 	require.Len(f.t, f.releases, 1)
 	request := <-f.releases
@@ -104,7 +105,7 @@ func TestSparseCallsShareReleases(t *testing.T) {
 			f.acquire(inode, protocol.HoldReference|protocol.HoldRead)()
 			time.Sleep(90 * time.Millisecond)
 		}
-		time.Sleep(lazyReleaseTickCount * monitorInterval)
+		time.Sleep(holdcount.LazyReleaseTickCount * monitorInterval)
 		require.LessOrEqual(f.t, len(f.releases), 4)
 		holdCount := 0
 		for len(f.releases) > 0 {

@@ -5,9 +5,9 @@ import (
 	"net"
 	"time"
 
+	"nelmark.example/nelfs/internal/mount/expiry"
 	"nelmark.example/nelfs/internal/sys/bootclock"
 	"nelmark.example/nelfs/internal/wire/protocol"
-	"nelmark.example/nelfs/internal/wire/rpc"
 )
 
 // Go never changes a TLS connection's keys, so the client replaces one that has carried Options.MaxTrafficSize.
@@ -28,20 +28,16 @@ type renewal struct {
 	socket    net.Conn // the successor's; runConnections takes it over
 }
 
-func (c *Client) hasReachedKeyLimit(traffic *rpc.TrafficSample) bool {
-	return traffic.GetMaxSize() >= c.options.MaxTrafficSize
-}
-
 // checkKeyLocked runs once in each monitorInterval, after the traffic has been sampled.
 func (c *Client) checkKeyLocked(main *connection) {
-	if state := &main.renewal; (c.hasReachedKeyLimit(&main.bypass.traffic) || main.stream.IsSuperseded()) && !state.isRunning && time.Now().After(state.nextDial) {
+	if state := &main.renewal; (main.bypass.traffic.GetMaxSize() >= c.options.MaxTrafficSize || main.stream.IsSuperseded()) && !state.isRunning && time.Now().After(state.nextDial) {
 		state.isRunning = true
 		go c.renewConnection(main)
 	}
 }
 
 func (c *Client) renewConnection(main *connection) {
-	ctx, cancel := context.WithTimeout(c.ctx, silenceTimeout)
+	ctx, cancel := context.WithTimeout(c.ctx, expiry.SilenceTimeout)
 	defer cancel()
 	socket, err := c.options.Dial(ctx)
 	if err == nil {
@@ -65,13 +61,13 @@ func (c *Client) renewConnection(main *connection) {
 	}
 }
 
-// keepPagesLocked replaces dropAllPagesLocked for a connection that ends because it has a successor.
+// keepPagesLocked replaces DropAllPagesLocked for a connection that ends because it has a successor.
 func (c *Client) keepPagesLocked(previous *connection) {
 	time.AfterFunc(pageLeaseTime-bootclock.Since(previous.confirmedAt), func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		if c.connection == nil || bootclock.Since(c.connection.confirmedAt) >= pageLeaseTime {
-			c.dropAllPagesLocked()
+			c.recalls.DropAllPagesLocked()
 		}
 	})
 }
@@ -81,7 +77,7 @@ func (c *Client) inheritPagesLocked(next, previous *connection) {
 	isSameStart := func(a, b protocol.Witness) bool { return a.Epoch == b.Epoch && a.Nonce == b.Nonce }
 	if next.welcome.Session != previous.welcome.Session || !isSameStart(next.welcome.Witness, previous.welcome.Witness) ||
 		bootclock.Since(previous.confirmedAt) >= pageLeaseTime {
-		c.dropAllPagesLocked()
+		c.recalls.DropAllPagesLocked()
 	} else {
 		next.confirmedAt = previous.confirmedAt // the repeated recalls follow the Welcome
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mount/secondary"
 	"nelmark.example/nelfs/internal/wire/protocol"
 	"nelmark.example/nelfs/internal/wire/rpc"
 )
@@ -39,15 +40,15 @@ func measureSecondaryTimeout(t *testing.T, heartbeatCount int) (failureTime time
 		time.Sleep(time.Millisecond)
 
 		socket, _ := net.Pipe()
-		s := &secondary{stream: rpc.NewConn(socket)}
+		var s *secondary.Connection
 		c.mu.Lock()
 		main := c.connection
-		for tag, pending := range c.calls {
+		main.secondaries.EndDial(rpc.NewConn(socket))
+		for _, pending := range c.calls {
 			if pending.request.Op == protocol.OpUnlink {
-				s.tag = tag
+				s, _ = main.secondaries.Take(&pending.request)
 			}
 		}
-		main.secondaries.busy = append(main.secondaries.busy, s)
 		c.mu.Unlock()
 		for range heartbeatCount {
 			time.Sleep(5 * time.Second)

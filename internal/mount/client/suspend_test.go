@@ -21,7 +21,7 @@ func TestPageLeaseRunsOutDuringSuspend(t *testing.T) {
 			synctest.Wait()
 			c.mu.Lock()
 			defer c.mu.Unlock()
-			return len(c.holds.pages)
+			return len(c.holds.ListPageFiles())
 		}
 		_, err := c.Call(&protocol.Request{Op: protocol.OpRead})
 		require.NoError(t, err)

@@ -14,6 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mount/expiry"
+	"nelmark.example/nelfs/internal/mount/recalls"
 	"nelmark.example/nelfs/internal/wire/protocol"
 	"nelmark.example/nelfs/internal/wire/rpc"
 )
@@ -21,7 +23,7 @@ import (
 // outageFixture is a Client, its kernel, and a scripted server that a test can pause or stop.
 type outageFixture struct {
 	*Client
-	noKernel
+	recalls.NoKernel
 	epoch          time.Time // the zero of the server's clock
 	isDown         atomic.Bool
 	session        atomic.Uint64
@@ -120,7 +122,7 @@ func (f *outageFixture) callAsThread(threadID uint32, op protocol.Op) (time.Dura
 func (f *outageFixture) startOldCall() {
 	start := time.Now()
 	f.callStarts.Store(uint32(1), start)
-	f.SetOldestStart(&start)
+	f.timeouts.SetOldestStart(&start)
 }
 
 func TestEachCallHasItsOwnTimeout(t *testing.T) {
@@ -136,7 +138,7 @@ func TestEachCallHasItsOwnTimeout(t *testing.T) {
 		})
 		_, err := f.callAsThread(1, protocol.OpUnlink)
 		require.ErrorIs(t, err, unix.ETIMEDOUT)
-		time.AfterFunc(2*time.Second, func() { f.SetOldestStart(nil) }) // the mount inspects threads once a second
+		time.AfterFunc(2*time.Second, func() { f.timeouts.SetOldestStart(nil) }) // the mount inspects threads once a second
 		_, err = f.callAsThread(3, protocol.OpUnlink)
 		require.NoError(t, err, "the call that follows the first timeout")
 		calls.Wait()
@@ -158,7 +160,7 @@ func TestQueuedCallsFailWithinTheirOwnTimeout(t *testing.T) {
 					_, err := f.callAsThread(1, protocol.OpLookup)
 					require.ErrorIs(t, err, unix.ETIMEDOUT)
 				}
-				require.WithinRange(t, time.Now(), start.Add(CallTimeout), start.Add(queuedCallTimeout))
+				require.WithinRange(t, time.Now(), start.Add(CallTimeout), start.Add(expiry.QueuedCallTimeout))
 			})
 		})
 	}
@@ -172,7 +174,7 @@ func TestNewCallFailsForAnOlderOneThatStaysQueued(t *testing.T) {
 		time.Sleep(20 * time.Second)
 		_, err := f.callAsThread(2, protocol.OpUnlink)
 		require.ErrorIs(t, err, unix.ETIMEDOUT)
-		require.Equal(t, queuedCallTimeout, time.Since(start))
+		require.Equal(t, expiry.QueuedCallTimeout, time.Since(start))
 	})
 }
 

@@ -3,6 +3,8 @@ package client
 import (
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mount/expiry"
+	"nelmark.example/nelfs/internal/mount/writeback"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -14,7 +16,7 @@ import (
 
 // mayChangeData is also valid for an abandoned request, which has no Change.
 func mayChangeData(request *protocol.Request) bool {
-	return request.Op == protocol.OpWrite && !isWriteback(request) || request.Op == protocol.OpAllocate ||
+	return request.Op == protocol.OpWrite && !writeback.IsWriteback(request) || request.Op == protocol.OpAllocate ||
 		request.Op == protocol.OpCreate && request.OpenFlags&unix.O_TRUNC != 0 ||
 		request.Op == protocol.OpSetAttributes && (request.Change == nil || request.Change.Mask == protocol.ChangeSize)
 }
@@ -36,7 +38,7 @@ func (c *Client) recallFailedCallLocked(failed *call, reply *protocol.Reply) {
 		return
 	}
 	// The end of an outage refreshes them too.
-	if mayMoveDirectory(request) && reply != nil && reply.Errno == 0 && c.outage.abandonedCount == 0 {
+	if mayMoveDirectory(request) && reply != nil && reply.Errno == 0 && len(c.outage.abandoned) == 0 {
 		c.refreshDirectoriesLocked()
 	}
 	if !mayChangeData(request) {
@@ -47,28 +49,13 @@ func (c *Client) recallFailedCallLocked(failed *call, reply *protocol.Reply) {
 	} else if request.Target.Path != "" {
 		return
 	}
-	if _, hasPages := c.holds.pages[file]; hasPages {
-		c.startRecallLocked(c.connection, &protocol.Recall{Kind: protocol.HoldPages, Files: []protocol.FileID{file}})
-		c.markOverdueLocked(protocol.HoldPages, file).precedesChanges = true
-	}
-	c.startRecallLocked(c.connection, &protocol.Recall{Kind: protocol.RecallRefresh, Files: []protocol.FileID{file}})
-	c.markOverdueLocked(protocol.RecallRefresh, file)
+	c.recalls.DropChangedFileLocked(file)
 }
 
-// refreshDirectoriesLocked has the kernel locate its directories, and makes WaitForOverdueRecalls wait for that.
-// It must not run while the server is silent, which fails the calls of a refresh at once.
 func (c *Client) refreshDirectoriesLocked() {
-	refresher, ok := c.kernel.(Refresher)
-	if !ok || !c.holds.mayHoldDirectory || c.isClosing.Load() {
-		return
+	if !c.isClosing.Load() {
+		c.recalls.RefreshDirectoriesLocked()
 	}
-	_, completeLocked := c.addOverdueLocked(protocol.FileID{})
-	go func() {
-		refresher.RefreshAll()
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		completeLocked()
-	}()
 }
 
 // refreshAfterAbandonedMoveLocked precedes the delivery of a reply that may show the move, whose own reply may come much later.
@@ -79,12 +66,12 @@ func (c *Client) refreshAfterAbandonedMoveLocked() {
 
 // waitForAbandonedWrite precedes request, and returns false if timeout expires first. A deferred
 // change cannot be replayed without the reply to the file's previous one.
-func (c *Client) waitForAbandonedWrite(request *protocol.Request, timeout *callTimeout) bool {
+func (c *Client) waitForAbandonedWrite(request *protocol.Request, timeout *expiry.Timeout) bool {
 	if request.Flags&protocol.FlagDeferrable == 0 {
 		return true
 	}
 	for _, done := range c.listAbandonedWrites(request.Target.Base.ID) {
-		if !timeout.waitFor(done) {
+		if !timeout.WaitFor(done) {
 			return false
 		}
 	}
@@ -94,7 +81,7 @@ func (c *Client) waitForAbandonedWrite(request *protocol.Request, timeout *callT
 func (c *Client) listAbandonedWrites(file protocol.FileID) (ends []<-chan struct{}) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for abandoned := range c.diagnostics.abandoned {
+	for abandoned := range c.outage.abandoned {
 		if request := &abandoned.request; request.Op == protocol.OpWrite && request.Target.Base.ID == file {
 			ends = append(ends, abandoned.done)
 		}
@@ -103,14 +90,6 @@ func (c *Client) listAbandonedWrites(file protocol.FileID) (ends []<-chan struct
 }
 
 // waitForStalePages precedes request, and returns false if timeout expires first.
-func (c *Client) waitForStalePages(request *protocol.Request, timeout *callTimeout) bool {
-	if !c.HasOverdueRecalls() || !mayChangeData(request) {
-		return true
-	}
-	for _, overdue := range c.listOverdueRecalls() {
-		if overdue.precedesChanges && overdue.file == request.Target.Base.ID && !timeout.waitFor(overdue.done) {
-			return false
-		}
-	}
-	return true
+func (c *Client) waitForStalePages(request *protocol.Request, timeout *expiry.Timeout) bool {
+	return !c.HasOverdueRecalls() || !mayChangeData(request) || c.recalls.WaitForChangedFile(request.Target.Base.ID, timeout)
 }

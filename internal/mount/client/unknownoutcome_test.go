@@ -10,12 +10,13 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mount/recalls"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
 // cachingKernel takes a second to drop its pages.
 type cachingKernel struct {
-	noKernel
+	recalls.NoKernel
 	hasPages     atomic.Bool
 	refreshCount atomic.Int32
 }

@@ -15,6 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mount/expiry"
+	"nelmark.example/nelfs/internal/mount/writeback"
 	"nelmark.example/nelfs/internal/wire/protocol"
 	"nelmark.example/nelfs/internal/wire/rpc"
 )
@@ -164,15 +166,15 @@ func TestRecallWaitsForJoinedWriteback(t *testing.T) {
 		s, c := startPageServer(t, time.Second)
 		expected := map[uint64]byte{}
 		c.mu.Lock()
-		c.holds.add(mappedFile.ID, protocol.HoldPages)
+		c.holds.Add(mappedFile.ID, protocol.HoldPages)
 		c.mu.Unlock()
 		for index := range uint64(200) {
 			expected[index] = byte(index)
 			require.NoError(t, writeBackPage(c, index, byte(index), true))
 		}
 		c.mu.Lock()
-		c.startRecallLocked(c.connection, &protocol.Recall{Kind: protocol.HoldPages, Files: []protocol.FileID{mappedFile.ID}})
-		dropped := c.holds.pageDrops[0]
+		c.recalls.StartLocked(&protocol.Recall{Kind: protocol.HoldPages, Files: []protocol.FileID{mappedFile.ID}})
+		dropped := c.recalls.ListPageDropsLocked()[0]
 		c.mu.Unlock()
 		<-dropped
 		s.requireContent(t, expected)
@@ -228,22 +230,22 @@ func TestFirstPageIsWrittenLast(t *testing.T) {
 		s, c := startPageServer(t, time.Second)
 		require.NoError(t, writeBackPage(c, 1, 'a', true))
 		synctest.Wait() // the other pages form one batch
-		for index := range uint64(2 * maxParallelWritebackCount) {
+		for index := range uint64(2 * writeback.MaxParallelWritebackCount) {
 			require.NoError(t, writeBackPage(c, 2*index, 'a', true))
 		}
 		require.NoError(t, c.WaitForWriteback(mappedFile.ID, 0))
-		s.update(func() { require.Zero(t, s.writeOffsets[2*maxParallelWritebackCount]) })
+		s.update(func() { require.Zero(t, s.writeOffsets[2*writeback.MaxParallelWritebackCount]) })
 	})
 }
 
 func TestWritebackOnSlowLinkHasOneUnansweredWrite(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const writeTime = StallTime * 11 / 10
+		const writeTime = expiry.StallTime * 11 / 10
 		_, c := startPageServer(t, writeTime)
-		for index := range uint64(maxWriteBehindSize / 2 / os.Getpagesize()) {
+		for index := range uint64(writeback.MaxWriteBehindSize / 2 / os.Getpagesize()) {
 			require.NoError(t, writeBackPage(c, 1+index, 'a', true))
 		}
-		for c.findAcknowledgedBatch(mappedFile.ID) != nil {
+		for c.findWriteEnd(mappedFile.ID) != nil {
 			c.mu.Lock()
 			unansweredSize := 0
 			for _, pending := range c.calls {

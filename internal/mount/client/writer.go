@@ -5,18 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/wire/metrics"
+	"nelmark.example/nelfs/internal/mount/expiry"
+	"nelmark.example/nelfs/internal/mount/retained"
 	"nelmark.example/nelfs/internal/wire/protocol"
 	"nelmark.example/nelfs/internal/wire/rpc"
 )
-
-// maxRetainedSize bounds the bytes that wait to become durable. Beyond it, each
-// write waits for its flush.
-const maxRetainedSize = protocol.MaxRetainedSize
 
 // Writer makes the changes through one open file. With FlagDeferrable, the server may
 // acknowledge one before it is durable. The client then retains it, and replays
@@ -28,33 +24,11 @@ const maxRetainedSize = protocol.MaxRetainedSize
 type Writer struct {
 	client *Client
 
-	// Client.mu guards these.
-	seenLoss      uint64 // the latest writeLoss.number that predates it or that it has reported
-	retainedCount int
-	hasFailed     bool
-	hasLostWrites bool // it has failed because of a restart, which also ended its running writes
-}
-
-// writeLoss is the latest loss of a file's writes. As with the kernel's
-// writeback errors, fsync reports it once on each descriptor that was open, and
-// on a later one if none has.
-type writeLoss struct {
-	number     uint64
-	isReported bool
-	errno      unix.Errno // zero stands for EIO
-	// mustFailClose: the writes were stores to a mapping, which belong to no Writer, and nothing has reported them.
-	mustFailClose bool
-}
-
-// retainedWrite is an acknowledged change, as the OpReplay that repeats it.
-type retainedWrite struct {
-	writer   *Writer
-	request  protocol.Request
-	position uint64 // it is durable once the log is beyond this
+	state retained.Writer // Client.mu guards it
 }
 
 // NewWriter returns a Writer. It needs no cleanup.
-func (c *Client) NewWriter() *Writer { return &Writer{client: c, seenLoss: c.lossCount.Load()} }
+func (c *Client) NewWriter() *Writer { return &Writer{client: c, state: c.retained.NewWriter()} }
 
 // Write is Call for an OpWrite.
 func (w *Writer) Write(request *protocol.Request) (*protocol.Reply, error) {
@@ -77,7 +51,7 @@ func (w *Writer) Write(request *protocol.Request) (*protocol.Reply, error) {
 func (w *Writer) RecordUnknownOutcome() {
 	w.client.mu.Lock()
 	defer w.client.mu.Unlock()
-	w.hasFailed = true
+	w.state.HasFailed = true
 }
 
 // waitForRoom syncs the file if a large write could not be retained. That write
@@ -89,7 +63,7 @@ func (w *Writer) waitForRoom(write *protocol.Request) {
 		return
 	}
 	c.mu.Lock()
-	isFull := w.retainedCount > 0 && c.retainedSize+size > maxRetainedSize
+	isFull := w.state.HasWrites() && !c.retained.HasRoom(size)
 	c.mu.Unlock()
 	if isFull { // The write reports any outage.
 		sync := &protocol.Request{Op: protocol.OpSync, Caller: write.Caller, Target: write.Target}
@@ -102,8 +76,8 @@ func (w *Writer) waitForRoom(write *protocol.Request) {
 func (w *Writer) prepareChange(change *protocol.Request) (hasFailed bool) {
 	c := w.client
 	c.mu.Lock()
-	hasFailed = w.hasFailed
-	if hasFailed || c.retainedSize+len(change.Data) > maxRetainedSize || len(change.Data) > protocol.MaxDataSize {
+	hasFailed = w.state.HasFailed
+	if hasFailed || !c.retained.HasRoom(len(change.Data)) || len(change.Data) > protocol.MaxDataSize {
 		change.Flags &^= protocol.FlagDeferrable
 	}
 	c.mu.Unlock()
@@ -118,9 +92,9 @@ func (w *Writer) prepareChange(change *protocol.Request) (hasFailed bool) {
 // makes a call only if some are not.
 func (w *Writer) Flush(file protocol.Node, uid, threadID uint32) error {
 	w.client.mu.Lock()
-	retainedCount := w.retainedCount
+	hasWrites := w.state.HasWrites()
 	w.client.mu.Unlock()
-	if retainedCount == 0 {
+	if !hasWrites {
 		return w.getError()
 	}
 	return w.Sync(file, uid, threadID)
@@ -141,23 +115,14 @@ func (w *Writer) Sync(file protocol.Node, uid, threadID uint32) error {
 func (w *Writer) reportLoss(file protocol.FileID) error {
 	w.client.mu.Lock()
 	defer w.client.mu.Unlock()
-	loss := w.client.losses[file]
-	if loss == nil || loss.isReported && loss.number <= w.seenLoss {
-		return nil
-	}
-	loss.isReported, loss.mustFailClose, w.seenLoss = true, false, max(w.seenLoss, loss.number)
-	return cmp.Or(loss.errno, unix.EIO)
+	return w.client.retained.ReportLossToSync(&w.state, file)
 }
 
 // RecordPageLoss makes the next fsync and close of file report cause.
 func (c *Client) RecordPageLoss(file protocol.FileID, cause unix.Errno) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.recordPageLossLocked(file, cause)
-}
-
-func (c *Client) recordPageLossLocked(file protocol.FileID, cause unix.Errno) {
-	c.losses[file] = &writeLoss{number: c.lossCount.Add(1), errno: cause, mustFailClose: true}
+	c.retained.RecordPageLoss(file, cause)
 }
 
 // FlushPages is WaitForWriteback for a close, and reports the pages that were lost after their acknowledgment.
@@ -167,18 +132,13 @@ func (c *Client) FlushPages(file protocol.FileID, threadID uint32) error {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	loss := c.losses[file]
-	if loss == nil || !loss.mustFailClose {
-		return nil
-	}
-	loss.mustFailClose = false
-	return loss.errno
+	return c.retained.ReportLossToClose(file)
 }
 
 func (w *Writer) getError() error {
 	w.client.mu.Lock()
 	defer w.client.mu.Unlock()
-	if w.hasFailed {
+	if w.state.HasFailed {
 		return unix.EIO
 	}
 	return nil
@@ -186,28 +146,11 @@ func (w *Writer) getError() error {
 
 // retainLocked keeps a change that reply has acknowledged before its flush.
 func (c *Client) retainLocked(pending *call, reply *protocol.Reply) {
-	deferral, write := reply.Deferral, &pending.request
-	if deferral == nil || pending.writer == nil || deferral.Position < c.witness.Position {
+	if deferral := reply.Deferral; deferral == nil || pending.writer == nil || deferral.Position < c.witness.Position {
 		return
 	}
 	pending.copyDeferrableDataLocked()
-	retained := retainedWrite{pending.writer, protocol.Request{
-		Op: protocol.OpReplay, Sequence: write.Sequence, Caller: write.Caller, Target: write.Target, Handle: write.Handle, Offset: reply.Offset,
-		Data: write.Data, IsNumbered: true, Replayed: &protocol.ReplayedChange{Op: write.Op, Number: deferral.Number, Time: deferral.Time},
-	}, deferral.Position}
-	index, _ := slices.BinarySearchFunc(c.retained, retained, func(a, b retainedWrite) int { return cmp.Compare(a.position, b.position) })
-	c.retained = slices.Insert(c.retained, index, retained)
-	c.retainedSize += len(write.Data)
-	pending.writer.retainedCount++
-}
-
-// discardRetainedLocked forgets the writes before position.
-func (c *Client) discardRetainedLocked(position uint64) {
-	for len(c.retained) > 0 && c.retained[0].position < position {
-		c.retainedSize -= len(c.retained[0].request.Data)
-		c.retained[0].writer.retainedCount--
-		c.retained[0], c.retained = retainedWrite{}, c.retained[1:]
-	}
+	c.retained.Retain(&pending.writer.state, &pending.request, reply)
 }
 
 // replayWrites settles the retained writes with a server that has restarted. It
@@ -215,10 +158,10 @@ func (c *Client) discardRetainedLocked(position uint64) {
 // Each reply is progress, which restarts timeout and postpones the timeouts of waiting calls.
 func (c *Client) replayWrites(stream *rpc.Conn, welcome *protocol.Welcome, timeout *rpc.IdleTimeout) error {
 	c.mu.Lock()
-	var lost []retainedWrite
+	var lost []retained.Write
 	if welcome.LostPosition != 0 {
-		c.discardRetainedLocked(welcome.LostPosition)
-		lost = slices.Clone(c.retained)
+		c.retained.Discard(welcome.LostPosition)
+		lost = c.retained.ListWrites()
 	}
 	isForfeited := welcome.Replay == protocol.ReplayForfeited || welcome.Session != c.session
 	c.mu.Unlock()
@@ -226,14 +169,14 @@ func (c *Client) replayWrites(stream *rpc.Conn, welcome *protocol.Welcome, timeo
 	hasFailed := make([]bool, len(lost))
 	if welcome.Replay == protocol.ReplayRequired {
 		for index := range lost {
-			lost[index].request.Tag = uint64(index + 1)
-			stream.Enqueue(&lost[index].request)
+			lost[index].Request.Tag = uint64(index + 1)
+			stream.Enqueue(&lost[index].Request)
 		}
 		lastTag := uint64(len(lost) + 1)
 		stream.Enqueue(&protocol.Request{Tag: lastTag, Op: protocol.OpReplay, Flags: protocol.FlagComplete})
 		go stream.Flush()
 		var reply protocol.Reply
-		var run progressRun
+		var run expiry.Run
 		for reply.Tag != lastTag {
 			reply = protocol.Reply{}
 			if err := stream.Read(&reply); err != nil {
@@ -243,7 +186,7 @@ func (c *Client) replayWrites(stream *rpc.Conn, welcome *protocol.Welcome, timeo
 				hasFailed[reply.Tag-1] = reply.Errno != 0
 				timeout.Restart()
 				c.mu.Lock()
-				c.addProgressLocked(&run, progressStep{end: time.Now(), maxLength: maxFrameGap})
+				c.timeouts.AcceptReplayLocked(&run)
 				c.mu.Unlock()
 			}
 		}
@@ -253,15 +196,12 @@ func (c *Client) replayWrites(stream *rpc.Conn, welcome *protocol.Welcome, timeo
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for index, write := range lost {
-		if file := write.request.Target.Base.ID; (isForfeited || hasFailed[index]) && !write.writer.hasLostWrites {
-			write.writer.hasFailed, write.writer.hasLostWrites = true, true
-			c.losses[file] = &writeLoss{number: c.lossCount.Add(1)}
-			c.logger.Error("the server restarted without writes that were not yet synced; the descriptor gives EIO", "inode", file.Inode,
-				"path", metrics.EscapeName(c.findPathLocked(&write.request.Target)), "uid", write.request.Caller.UID, "remedy", "write the file again")
+		if (isForfeited || hasFailed[index]) && c.retained.FailWrite(&write) {
+			c.log.LogLostWrite(&write.Request)
 		}
 	}
 	if len(lost) > 0 {
-		c.discardRetainedLocked(lost[len(lost)-1].position + 1)
+		c.retained.Discard(lost[len(lost)-1].Position + 1)
 	}
 	return nil
 }

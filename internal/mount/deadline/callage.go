@@ -23,14 +23,14 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"nelmark.example/nelfs/internal/mount/caller"
-	"nelmark.example/nelfs/internal/mount/client"
+	"nelmark.example/nelfs/internal/mount/expiry"
 	"nelmark.example/nelfs/internal/mount/kernel"
 	"nelmark.example/nelfs/internal/mount/threadmap"
 	"nelmark.example/nelfs/internal/sys/monotime"
 )
 
 const (
-	maxStallDetectionDelay = client.StallTime + time.Second
+	maxStallDetectionDelay = expiry.StallTime + time.Second
 	// scanDelay precedes each scan of all threads.
 	scanDelay = 4 * time.Second
 	// queueDrainTime without a stall is assumed to end the calls that no scan has found.
@@ -42,7 +42,7 @@ const (
 	// maxRepeatCount is how often one call is assumed to make one kind of request on one node.
 	maxRepeatCount = 8
 	// minRecheckedAge is the age from which a call is inspected again at a READ, which may be for a later page fault.
-	minRecheckedAge = client.CallTimeout / 2
+	minRecheckedAge = expiry.CallTimeout / 2
 	// inspectionTimeout bounds the wait for /proc files, which execve can keep locked.
 	inspectionTimeout = 200 * time.Millisecond
 )
@@ -94,16 +94,16 @@ type Tracker struct {
 	mu        sync.Mutex
 	slowCalls map[uint32]*slowCall // empty unless the server has stalled
 	lastStall time.Time
-	progress  client.Progress // up to which the starts in slowCalls are postponed
+	progress  expiry.Progress // up to which the starts in slowCalls are postponed
 	// unscannedSince is the earliest time from which a stall may have delayed a
 	// call that slowCalls lacks, or zero. A scan is pending unless it is zero.
 	unscannedSince time.Time
 }
 
-// Client is the part of client.Client that reports stalls and enforces the deadline.
+// Client is the part of expiry.Tracker that reports stalls and enforces the deadline.
 type Client interface {
 	TakeStall() bool
-	GetProgress() *client.Progress
+	GetProgress() *expiry.Progress
 	SetOldestStart(start *time.Time)
 }
 
@@ -263,7 +263,7 @@ func (t *Tracker) correctStarts() {
 }
 
 // postponeStartsLocked takes the time in which the server made progress out of the calls' ages.
-func (t *Tracker) postponeStartsLocked(progress *client.Progress) {
+func (t *Tracker) postponeStartsLocked(progress *expiry.Progress) {
 	for _, call := range t.slowCalls {
 		if time.Since(call.start) <= maxCallAge { // or else findOldestStart ignores it for good
 			call.start = progress.PostponeStart(call.start, &t.progress)

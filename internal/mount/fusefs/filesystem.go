@@ -32,6 +32,7 @@ import (
 	"nelmark.example/nelfs/internal/mount/client"
 	"nelmark.example/nelfs/internal/mount/deadline"
 	"nelmark.example/nelfs/internal/mount/dentry"
+	"nelmark.example/nelfs/internal/mount/expiry"
 	"nelmark.example/nelfs/internal/mount/fusedev"
 	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/mount/kernel"
@@ -51,7 +52,7 @@ import (
 type volumeClient interface {
 	remote.Client
 	pagecache.Client
-	deadline.Client
+	GetTimeouts() *expiry.Tracker
 	WaitForLock(ctx context.Context, request *protocol.Request) error
 	NewWriter() *client.Writer
 	WaitForWriteback(file protocol.FileID, threadID uint32) error
@@ -59,7 +60,7 @@ type volumeClient interface {
 }
 
 // fileSystem serves one volume. It implements fuse.RawFileSystem and
-// client.Kernel. Only a lock wait heeds its cancel channel. Of the other
+// recalls.Kernel. Only a lock wait heeds its cancel channel. Of the other
 // calls, a fatal signal ends those whose request has a waiting thread.
 type fileSystem struct {
 	fuse.RawFileSystem // ENOSYS for the rest
@@ -103,7 +104,7 @@ func newFileSystem(client volumeClient, path string, options Options) (*fileSyst
 		nodes:         nodes,
 		handles:       handleTable{byID: map[uint64]*openHandle{}},
 		ownCalls:      selfcall.NewRunner(device, logger),
-		calls:         deadline.NewTracker(client, device),
+		calls:         deadline.NewTracker(client.GetTimeouts(), device),
 		readMemory:    semaphore.NewWeighted(protocol.MaxWriteSize),
 	}
 	fs.server = remote.NewVolume(client, device, nodes, logger, options.Subdirectory, func() { fs.locks.FlushUnlocks() }) // a failure is a further outage

@@ -2,32 +2,33 @@ package fusefs
 
 import (
 	"nelmark.example/nelfs/internal/mount/client"
+	"nelmark.example/nelfs/internal/mount/recalls"
 	"nelmark.example/nelfs/internal/mount/upcall"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
 // The client detects these interfaces at run time, so a missing method would silently lose its recalls.
 var _ interface {
-	client.Kernel
-	client.Refresher
-	client.PageClaimer
-	client.CleanPageDropper
+	recalls.Kernel
+	recalls.Refresher
+	recalls.PageClaimer
+	recalls.CleanPageDropper
 	client.PathFinder
 } = (*fileSystem)(nil)
 
-// DrainReleases implements client.Kernel.
+// DrainReleases implements recalls.Kernel.
 func (fs *fileSystem) DrainReleases() {
 	fs.device.DrainReleases()
 	fs.locks.RetryUnlocks()
 	fs.threads.VisitWaiting(func(_ uint32, _ *upcall.Thread, state *threadState) { fs.walker.ReleaseOpenHolds(&state.walk) })
 }
 
-// EvictFiles implements client.Kernel.
+// EvictFiles implements recalls.Kernel.
 func (fs *fileSystem) EvictFiles(files []protocol.FileID) {
 	fs.device.Prune(fs.nodes.MarkUnlinked(files))
 }
 
-// RefreshFiles implements client.Refresher.
+// RefreshFiles implements recalls.Refresher.
 func (fs *fileSystem) RefreshFiles(files []protocol.FileID) {
 	for _, file := range files {
 		if directory := fs.pages.RefreshFile(file); directory != nil {
@@ -36,26 +37,26 @@ func (fs *fileSystem) RefreshFiles(files []protocol.FileID) {
 	}
 }
 
-// RefreshAll implements client.Refresher.
+// RefreshAll implements recalls.Refresher.
 func (fs *fileSystem) RefreshAll() { fs.pages.RefreshAllFiles(fs.dentries.RepairAllDentries) }
 
-// NoteRecalledSize implements client.Refresher.
+// NoteRecalledSize implements recalls.Refresher.
 func (fs *fileSystem) NoteRecalledSize(file protocol.FileID, size uint64) {
 	fs.pages.NoteRecalledSize(file, size)
 }
 
-// DropPages implements client.Kernel.
+// DropPages implements recalls.Kernel.
 func (fs *fileSystem) DropPages(files []protocol.FileID) { fs.pages.DropPages(files) }
 
-// DropCleanPages implements client.CleanPageDropper.
+// DropCleanPages implements recalls.CleanPageDropper.
 func (fs *fileSystem) DropCleanPages(files []protocol.FileID) { fs.pages.DropCleanPages(files) }
 
-// NotePageRecall implements client.PageClaimer.
+// NotePageRecall implements recalls.PageClaimer.
 func (fs *fileSystem) NotePageRecall(file protocol.FileID, number uint64) {
 	fs.pages.NotePageRecall(file, number)
 }
 
-// WriteBackStores implements client.PageClaimer.
+// WriteBackStores implements recalls.PageClaimer.
 func (fs *fileSystem) WriteBackStores(files []protocol.FileID) { fs.pages.WriteBackStores(files) }
 
 // FindPath implements client.PathFinder.

@@ -9,11 +9,11 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/caller"
-	"nelmark.example/nelfs/internal/mount/client"
 	"nelmark.example/nelfs/internal/mount/fusedev"
 	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/mount/kernel"
 	"nelmark.example/nelfs/internal/mount/remote"
+	"nelmark.example/nelfs/internal/mount/transfer"
 	"nelmark.example/nelfs/internal/mount/upcall"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -28,7 +28,7 @@ type splitRead struct {
 	handle       *inode.Handle // nil if there is no such call
 	nextOffset   uint64
 	remaining    uint64 // bytes that the kernel has yet to ask for
-	tail         client.ReadTail
+	tail         transfer.Tail
 	reservedSize int64
 	memory       *semaphore.Weighted // from which reservedSize is
 }

@@ -36,7 +36,7 @@ func (c *filePages) cloneReads() readSet {
 	return maps.Clone(c.reading)
 }
 
-// DropCleanPages implements client.CleanPageDropper. It leaves an owner's pages, which are never stale.
+// DropCleanPages implements recalls.CleanPageDropper. It leaves an owner's pages, which are never stale.
 func (m *Manager) DropCleanPages(files []protocol.FileID) {
 	for _, id := range files {
 		if file, _ := m.nodes.FindOpenFile(id); file != nil && !m.mayHaveDirtyPages(file) {

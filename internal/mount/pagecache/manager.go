@@ -19,12 +19,12 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/mount/client"
 	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/mount/isize"
 	"nelmark.example/nelfs/internal/mount/kernel"
 	"nelmark.example/nelfs/internal/mount/remote"
 	"nelmark.example/nelfs/internal/mount/selfcall"
+	"nelmark.example/nelfs/internal/mount/transfer"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -33,7 +33,7 @@ type Client interface {
 	GetSession() uint64
 	GetReadWindow() uint64
 	ShouldSplitRead(size uint64) bool
-	ReadParts(request *protocol.Request, expectedSize uint64, head []byte) (*protocol.Reply, client.ReadTail, error)
+	ReadParts(request *protocol.Request, expectedSize uint64, head []byte) (*protocol.Reply, transfer.Tail, error)
 	WriteBack(request *protocol.Request, mayWriteBehind bool) error
 	RecordPageLoss(file protocol.FileID, cause unix.Errno)
 	HasWaitExpired(start time.Time, timeout time.Duration) bool

@@ -34,7 +34,7 @@ func (h *dropHistory) precedesGrant(earlier dropHistory, grantNumber uint64) boo
 	return h.unnumberedCount == earlier.unnumberedCount && (h.numberedCount == earlier.numberedCount || h.lastNumber <= grantNumber)
 }
 
-// NotePageRecall implements client.PageClaimer. It leaves the node the highest number that no drop has taken.
+// NotePageRecall implements recalls.PageClaimer. It leaves the node the highest number that no drop has taken.
 func (m *Manager) NotePageRecall(file protocol.FileID, number uint64) {
 	m.nodes.Lock()
 	defer m.nodes.Unlock()

@@ -299,7 +299,7 @@ func (m *Manager) sendExclusiveReadLocked(c *filePages, request protocol.Request
 	}
 }
 
-// DropPages implements client.Kernel.
+// DropPages implements recalls.Kernel.
 func (m *Manager) DropPages(files []protocol.FileID) {
 	var group errgroup.Group
 	group.SetLimit(maxParallelDropCount)

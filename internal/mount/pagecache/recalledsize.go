@@ -10,7 +10,7 @@ import (
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
-// NoteRecalledSize implements client.Refresher.
+// NoteRecalledSize implements recalls.Refresher.
 func (m *Manager) NoteRecalledSize(file protocol.FileID, size uint64) {
 	t := m.nodes
 	t.Lock()

@@ -23,7 +23,7 @@ import (
 // NoHandleID is the handle of such an open. The kernel sends only a RELEASE for it.
 const NoHandleID = 0
 
-// WriteBackStores implements client.PageClaimer.
+// WriteBackStores implements recalls.PageClaimer.
 func (m *Manager) WriteBackStores(files []protocol.FileID) {
 	for _, id := range files {
 		if file, open := m.nodes.FindOpenFile(id); open != nil && m.mayHaveDirtyPages(file) {

@@ -1,14 +1,14 @@
-package client
+package transfer
 
 import "nelmark.example/nelfs/internal/wire/protocol"
 
-// ReadTail is the data of a read that has not been used yet. Its zero value is empty.
-type ReadTail struct {
+// Tail is the data of a read that has not been used yet. Its zero value is empty.
+type Tail struct {
 	parts []*protocol.Reply
 }
 
 // MoveTo fills output with the next bytes, and returns their count.
-func (t *ReadTail) MoveTo(output []byte) (size int) {
+func (t *Tail) MoveTo(output []byte) (size int) {
 	for len(t.parts) > 0 {
 		part := t.parts[0]
 		count := copy(output[size:], part.Data)

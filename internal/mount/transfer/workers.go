@@ -1,4 +1,4 @@
-package client
+package transfer
 
 import (
 	"time"
@@ -19,7 +19,7 @@ var (
 )
 
 // runInParallel returns once task has run count times, one of them on this goroutine.
-func (c *Client) runInParallel(count int, task func()) {
+func runInParallel(count int, mayPoll bool, task func()) {
 	if count == 0 {
 		return
 	}
@@ -28,7 +28,6 @@ func (c *Client) runInParallel(count int, task func()) {
 		task()
 		done <- struct{}{}
 	}
-	mayPoll := c.options.MaxSecondaryCount > 0 // on one connection, the parts wait for each other anyway
 	if mayPoll && count > 1 {
 		spin.RecordParallelTransfer()
 	}

@@ -1,6 +1,7 @@
-package client
+package transfer
 
 import (
+	"context"
 	"errors"
 	"math/rand/v2"
 	"time"
@@ -13,18 +14,17 @@ import (
 
 const (
 	maxParallelStageCount = 8
-	maxStageAttemptCount  = 3
 	// The pause between two queries of whether an in-place write waits for parts.
 	minQueryDelay, maxQueryDelay = 200 * time.Microsecond, 100 * time.Millisecond
 )
 
-// writeStaged sends a write that exceeds one frame in parts, with one mutation,
-// so that it lands contiguously or not at all.
-func (c *Client) writeStaged(request *protocol.Request, writer *Writer, start callStart) (*protocol.Reply, error) {
+// WriteParts sends a write that exceeds one frame in parts, with one mutation, so that it lands
+// contiguously or not at all. send makes each request. No further part starts once ctx has ended.
+func WriteParts(ctx context.Context, request *protocol.Request, send func(*protocol.Request) (*protocol.Reply, error)) (*protocol.Reply, error) {
 	if len(request.Data) > protocol.MaxWriteSize {
 		return &protocol.Reply{Errno: unix.EFBIG}, nil
 	}
-	write := largeWrite{client: c, writer: writer, start: start, commit: *request, data: request.Data}
+	write := largeWrite{ctx: ctx, send: send, commit: *request, data: request.Data}
 	write.commit.Length, write.commit.Data = uint64(len(request.Data)), nil
 	reply, err := write.retryWhileStale(write.sendInPlace)
 	if err != nil || reply.Errno != unix.EEXIST && reply.Errno != unix.ESTALE {
@@ -35,9 +35,8 @@ func (c *Client) writeStaged(request *protocol.Request, writer *Writer, start ca
 
 // largeWrite is a write that exceeds one frame.
 type largeWrite struct {
-	client *Client
-	writer *Writer
-	start  callStart
+	ctx    context.Context
+	send   func(*protocol.Request) (*protocol.Reply, error)
 	commit protocol.Request
 	data   []byte
 }
@@ -47,7 +46,7 @@ func (w *largeWrite) retryWhileStale(send func() (*protocol.Reply, error)) (*pro
 	for attempt := 1; ; attempt++ {
 		w.commit.StageID = rand.Uint64() | 1
 		reply, err := send()
-		if err != nil || reply.Errno != unix.ESTALE || attempt == maxStageAttemptCount {
+		if err != nil || reply.Errno != unix.ESTALE || attempt == maxAttemptCount {
 			return reply, err
 		}
 	}
@@ -66,7 +65,7 @@ func (w *largeWrite) sendInPlace() (*protocol.Reply, error) {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		reply, err = w.client.callFrom(&w.commit, w.writer, w.start)
+		reply, err = w.send(&w.commit)
 	}()
 	for delay := minQueryDelay; ; delay = min(delay+delay/2, maxQueryDelay) {
 		select {
@@ -87,11 +86,11 @@ func (w *largeWrite) stageAndCommit() (*protocol.Reply, error) {
 	if errno, failed := errors.AsType[unix.Errno](err); failed {
 		return &protocol.Reply{Errno: errno}, nil // known not to be applied
 	}
-	return w.client.callFrom(&w.commit, w.writer, w.start)
+	return w.send(&w.commit)
 }
 
 func (w *largeWrite) sendParts() error {
-	group, ctx := errgroup.WithContext(w.client.ctx)
+	group, ctx := errgroup.WithContext(w.ctx)
 	group.SetLimit(maxParallelStageCount)
 	for offset := 0; offset < len(w.data) && ctx.Err() == nil; offset += protocol.MaxDataSize {
 		group.Go(func() error { return w.sendPart(offset, w.data[offset:min(offset+protocol.MaxDataSize, len(w.data))]) })
@@ -105,7 +104,7 @@ func (w *largeWrite) sendPart(offset int, data []byte) error {
 	if part.Mode == protocol.WriteInPlace && data != nil { // the server waits for it with the file's lock, also after a kill
 		part.SetWaitingThread(0)
 	}
-	reply, err := w.client.callFrom(&part, nil, w.start)
+	reply, err := w.send(&part)
 	if err != nil {
 		return err
 	}

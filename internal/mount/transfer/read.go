@@ -1,4 +1,4 @@
-package client
+package transfer
 
 import (
 	"bytes"
@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mount/expiry"
 	"nelmark.example/nelfs/internal/wire/metrics"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -19,8 +20,9 @@ import (
 
 const (
 	// minPartSize is the size from which concurrent parts are faster than one call.
-	minPartSize          = 128 << 10
-	maxParallelPartCount = 4
+	minPartSize = 128 << 10
+	// MaxParallelPartCount bounds the concurrent parts of one read.
+	MaxParallelPartCount = 4
 	partAlignment        = 4096
 	// maxSplittingLoad running reads keep enough cores busy. More parts would only take the read tokens of other calls.
 	maxSplittingLoad = 16
@@ -28,19 +30,19 @@ const (
 	minLockedReadSize = 4 << 20
 )
 
-// ReadParts is Call for an OpRead whose Length may exceed one frame, and of which the file
+// ReadParts makes an OpRead whose Length may exceed one frame, and of which the file
 // probably has expectedSize bytes. The reply's Data is in head, and the rest is in the tail.
 // It returns no byte before it has all, since a restart or a long pause can make it start again.
-func (c *Client) ReadParts(request *protocol.Request, expectedSize uint64, head []byte) (*protocol.Reply, ReadTail, error) {
+func (reader *Reader) ReadParts(request *protocol.Request, expectedSize uint64, head []byte) (*protocol.Reply, Tail, error) {
 	startTime := metrics.ReadClock()
-	read := &largeRead{client: c, startTime: time.Now(), request: *request, head: head}
+	read := &largeRead{reader: reader, startTime: time.Now(), request: *request, head: head}
 	read.request.Mode = protocol.ReadPart
 	read.expectedSize = min(expectedSize, request.Length-1) + 1 // one more byte shows the end of the file
 	read.chooseParts()
-	c.readWindow.readCount.Add(1)
-	defer c.readWindow.readCount.Add(-1)
+	reader.window.readCount.Add(1)
+	defer reader.window.readCount.Add(-1)
 	defer read.record(startTime)
-	if read.usesCaches = c.mayUseCache(request); expectedSize < minLockedReadSize || read.usesCaches { // only the primary can lock
+	if read.usesCaches = reader.session.MayUseCache(request); expectedSize < minLockedReadSize || read.usesCaches { // only the primary can lock
 		return read.fetchAtomically(0)
 	}
 	return read.fetchAtomically(1)
@@ -48,22 +50,22 @@ func (c *Client) ReadParts(request *protocol.Request, expectedSize uint64, head 
 
 // chooseParts sets parallelCount and partSize, which apply unless the read window is smaller.
 func (r *largeRead) chooseParts() {
-	r.parallelCount = maxParallelPartCount
-	if len(r.client.readTokens)+len(r.client.partTokens) >= maxSplittingLoad {
+	r.parallelCount = MaxParallelPartCount
+	if r.reader.session.CountReads() >= maxSplittingLoad {
 		r.parallelCount = 1
 	}
 	r.partSize = min(max(divideUp(r.expectedSize, r.parallelCount*partAlignment)*partAlignment, minPartSize), protocol.MaxDataSize)
 }
 
 // fetchAtomically repeats the read until its parts have one version. Only attempt zero risks a mismatch.
-func (r *largeRead) fetchAtomically(attempt int) (*protocol.Reply, ReadTail, error) {
+func (r *largeRead) fetchAtomically(attempt int) (*protocol.Reply, Tail, error) {
 	for ; ; attempt++ {
 		switch {
 		case attempt == 0:
 			r.fetchParts()
 		case r.request.Length <= protocol.MaxDataSize:
 			r.parts = []partResult{r.fetchPart(0, r.request.Length)}
-		case attempt > maxStageAttemptCount && r.client.HasWaitExpired(r.startTime, CallTimeout):
+		case attempt > maxAttemptCount && r.reader.timeouts.HasWaitExpired(r.startTime, expiry.CallTimeout):
 			r.parts = []partResult{{err: unix.ETIMEDOUT}}
 		default:
 			r.fetchLockedParts()
@@ -88,14 +90,14 @@ func (r *largeRead) record(startTime time.Duration) {
 			break
 		}
 	}
-	r.client.recordCall(&request, total.reply, total.err, startTime)
+	r.reader.session.RecordCall(&request, total.reply, total.err, startTime)
 }
 
 func divideUp(dividend, divisor uint64) uint64 { return (dividend + divisor - 1) / divisor }
 
 // largeRead is one ReadParts.
 type largeRead struct {
-	client                 *Client
+	reader                 *Reader
 	startTime              time.Time
 	request                protocol.Request
 	head                   []byte
@@ -140,7 +142,7 @@ func (r *largeRead) fetchLockedParts() {
 
 // send gives each request a timeout of its own, since the whole read may take any time.
 func (r *largeRead) send(request *protocol.Request) (result partResult) {
-	result.reply, result.err = r.client.callFrom(request, nil, r.client.newCallStart())
+	result.reply, result.err = r.reader.session.SendPart(request)
 	return result
 }
 
@@ -154,7 +156,7 @@ func (r *largeRead) fetchParts() {
 func (r *largeRead) fetchUntil(endSize uint64) {
 	for !r.hasEnded && r.requestedSize < endSize {
 		partSize, parallelCount := r.fitPartsInWindow()
-		r.client.runInParallel(int(min(divideUp(endSize-r.requestedSize, partSize), parallelCount)), func() {
+		runInParallel(int(min(divideUp(endSize-r.requestedSize, partSize), parallelCount)), r.reader.mayPoll, func() {
 			for r.fetchNextPart(partSize, endSize) {
 				if size, count := r.fitPartsInWindow(); size != partSize || count != parallelCount {
 					return
@@ -165,7 +167,7 @@ func (r *largeRead) fetchUntil(endSize uint64) {
 }
 
 func (r *largeRead) fitPartsInWindow() (partSize, parallelCount uint64) {
-	windowSize := r.client.GetReadWindow()
+	windowSize := r.reader.GetReadWindow()
 	partSize = min(r.partSize, windowSize)
 	return partSize, min(r.parallelCount, windowSize/partSize)
 }
@@ -199,7 +201,7 @@ func (r *largeRead) fetchNextPart(partSize, endSize uint64) bool {
 // fetchPart also copies the part's share of head, while that is in this CPU's cache.
 func (r *largeRead) fetchPart(offset, length uint64) partResult {
 	request := r.request
-	if time.Since(r.startTime) > killCheckInterval && r.client.isKilled(&request) {
+	if time.Since(r.startTime) > expiry.KillCheckInterval && r.reader.timeouts.IsThreadKilled(&request) {
 		return partResult{err: unix.EINTR}
 	}
 	request.Offset, request.Length = request.Offset+offset, length
@@ -213,13 +215,13 @@ func (r *largeRead) fetchPart(offset, length uint64) partResult {
 }
 
 // joinParts returns neither a reply nor an error if the file has changed between the parts.
-func (r *largeRead) joinParts() (*protocol.Reply, ReadTail, error) {
-	var tail ReadTail
+func (r *largeRead) joinParts() (*protocol.Reply, Tail, error) {
+	var tail Tail
 	joined, headSize, hasOneDataVersion := new(protocol.Reply), 0, true
 	for index, part := range r.parts {
 		switch {
 		case part.hasFailed():
-			return part.reply, ReadTail{}, part.err
+			return part.reply, Tail{}, part.err
 		case index == 0:
 			joined.Offset = part.reply.Offset
 		case part.reply.Offset != joined.Offset: // the page version
@@ -227,7 +229,7 @@ func (r *largeRead) joinParts() (*protocol.Reply, ReadTail, error) {
 		}
 		// Mutations of other files also change the data version, which is likely during a slow read.
 		if hasOneDataVersion = hasOneDataVersion && part.reply.Count == r.parts[0].reply.Count; !hasOneDataVersion && joined.Offset == 0 {
-			return nil, ReadTail{}, nil
+			return nil, Tail{}, nil
 		}
 		copiedSize := min(len(part.reply.Data), len(r.head)-headSize)
 		headSize, part.reply.Data = headSize+copiedSize, part.reply.Data[copiedSize:]
