@@ -64,7 +64,9 @@ func (a *AliasChange) Code(c *codec.Codec) {
 // never lost power or changed servers has none; a standby has one for each file.
 // Recent changes are in memory, and the rest in an index on disk. The zero value is empty.
 type Aliases struct {
-	isUsed atomic.Bool // false while there are no changes and no index
+	isUsed       atomic.Bool // false while there are no changes and no index
+	err          atomic.Pointer[error]
+	errorHandler atomic.Pointer[func(error)]
 
 	mu      sync.RWMutex
 	changes map[aliasKey]Alias

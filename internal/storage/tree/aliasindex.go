@@ -9,10 +9,13 @@ import (
 	"io/fs"
 	"math"
 	"os"
+	"runtime/debug"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/bbolt"
+	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/wire/codec"
 )
@@ -27,6 +30,7 @@ var aliasBucket = []byte("aliases-1")
 // not grow with the tree.
 type aliasIndex struct {
 	database *bbolt.DB
+	owner    *Aliases
 	// cache is direct-mapped. An element is stored under Aliases.mu while its key has no change
 	// in memory, and cleared when such a change leaves memory. So it is current for every key without one.
 	cache [1 << aliasCacheBits]atomic.Pointer[AliasChange]
@@ -52,18 +56,52 @@ func (i *aliasIndex) findCached(key aliasKey) (_ Alias, isCached bool) {
 func (i *aliasIndex) findAndCache(key aliasKey) Alias {
 	alias, isCached := i.findCached(key)
 	if !isCached {
-		alias = i.find(key)
-		i.getCacheElement(key).Store(&AliasChange{key, alias})
+		if alias = i.find(key); i.owner.Err() == nil {
+			i.getCacheElement(key).Store(&AliasChange{key, alias})
+		}
 	}
 	return alias
 }
 
-func openAliasIndex(path string) (*aliasIndex, error) {
-	database, err := bbolt.Open(path, 0o600, &bbolt.Options{InitialMmapSize: indexMapSize, FreelistType: bbolt.FreelistMapType})
-	if err != nil {
+// catchFault runs action, which uses bbolt's mapping of the index. A failed read of the disk raises SIGBUS
+// there, and a damaged page a panic. Either would end the process, with the volumes on its other disks.
+func catchFault(action func() error) (err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("%w: %v", unix.EIO, cause)
+		}
+	}()
+	return action()
+}
+
+func (t *Aliases) openIndex(path string) (*aliasIndex, error) {
+	const lockTimeout = 10 * time.Second // a fault inside an earlier Open has left the file locked
+	index := &aliasIndex{owner: t}
+	if err := catchFault(func() (err error) {
+		index.database, err = bbolt.Open(path, 0o600, &bbolt.Options{InitialMmapSize: indexMapSize, FreelistType: bbolt.FreelistMapType, Timeout: lockTimeout})
+		return err
+	}); err != nil {
 		return nil, fmt.Errorf("open the index of file IDs %q: %w", path, err)
 	}
-	return &aliasIndex{database: database}, nil
+	return index, nil
+}
+
+// SetErrorHandler has handle called with the first result of Err that is not nil. handle must not use t.
+func (t *Aliases) SetErrorHandler(handle func(error)) { t.errorHandler.Store(&handle) }
+
+func (t *Aliases) reportError(err error) {
+	if handle := t.errorHandler.Load(); t.err.CompareAndSwap(nil, &err) && handle != nil {
+		(*handle)(err)
+	}
+}
+
+// Err returns an error once the index has failed. The result of any lookup since may be wrong.
+func (t *Aliases) Err() error {
+	if err := t.err.Load(); err != nil {
+		return *err
+	}
+	return nil
 }
 
 func (k aliasKey) encode() []byte {
@@ -75,19 +113,31 @@ func (k aliasKey) encode() []byte {
 }
 
 func (i *aliasIndex) find(key aliasKey) (alias Alias) {
-	_ = i.database.View(func(transaction *bbolt.Tx) error { // an absent key decodes as zero
-		if bucket := transaction.Bucket(aliasBucket); bucket != nil {
-			return codec.Decode(bucket.Get(key.encode()), &alias)
-		}
-		return nil
-	})
+	if i.owner.Err() != nil {
+		return alias
+	}
+	if err := catchFault(func() error {
+		return i.database.View(func(transaction *bbolt.Tx) error {
+			if bucket := transaction.Bucket(aliasBucket); bucket != nil {
+				_ = codec.Decode(bucket.Get(key.encode()), &alias) // an absent key decodes as zero
+			}
+			return nil
+		})
+	}); err != nil {
+		i.owner.reportError(fmt.Errorf("read the index of file IDs %q: %w", i.database.Path(), err))
+	}
 	return alias
 }
 
 func (i *aliasIndex) store(changes []AliasChange) error {
 	// bbolt inserts in any other order in quadratic time.
 	slices.SortFunc(changes, func(a, b AliasChange) int { return bytes.Compare(a.key.encode(), b.key.encode()) })
-	return i.database.Update(func(transaction *bbolt.Tx) error {
+	return catchFault(func() error {
+		transaction, err := i.database.Begin(true)
+		if err != nil {
+			return err
+		}
+		defer func() { _ = transaction.Rollback() }() // that of Update reads the file again, and keeps its lock if that faults
 		bucket, err := transaction.CreateBucketIfNotExists(aliasBucket)
 		for index := 0; err == nil && index < len(changes); index++ {
 			if change := &changes[index]; change.alias == (Alias{}) {
@@ -96,7 +146,10 @@ func (i *aliasIndex) store(changes []AliasChange) error {
 				err = bucket.Put(change.key.encode(), codec.Append(nil, &change.alias))
 			}
 		}
-		return err
+		if err != nil {
+			return err
+		}
+		return transaction.Commit()
 	})
 }
 
@@ -131,7 +184,7 @@ func (t *Aliases) Restore(state AliasState, indexPath string) (err error) {
 	defer t.mu.Unlock()
 	if state.HasIndex {
 		if _, err = os.Stat(indexPath); err == nil {
-			t.index, err = openAliasIndex(indexPath)
+			t.index, err = t.openIndex(indexPath)
 		}
 	}
 	for _, change := range state.Changes {
@@ -161,7 +214,7 @@ func (t *Aliases) CreateIndex(path string, maxChangeCount int) error {
 	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	index, err := openAliasIndex(path)
+	index, err := t.openIndex(path)
 	if err == nil {
 		t.mu.Lock()
 		defer t.mu.Unlock()

@@ -1,10 +1,12 @@
 package tree
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -34,4 +36,28 @@ func TestRestoreWithALaterIndexKeepsBothDirectionsEqual(t *testing.T) {
 		kernelID, _ := restored.getKernelID(alias.ID)
 		require.Equal(t, kernelID == alias.KernelID, restored.getID(alias.KernelID) == alias.ID, "%v has only one direction", alias)
 	}
+}
+
+// A read beyond the end of a mapped file raises SIGBUS, as one that the disk fails does.
+func TestUnreadableIndexGivesAnErrorInsteadOfASignal(t *testing.T) {
+	directory := t.TempDir()
+	opened, err := Open(directory)
+	require.NoError(t, err)
+	defer opened.Close()
+	aliases, path := &opened.Aliases, filepath.Join(directory, "index")
+	var reported []error
+	aliases.SetErrorHandler(func(err error) { reported = append(reported, err) })
+	require.NoError(t, aliases.CreateIndex(path, -1))
+	alias := Alias{protocol.FileID{Inode: 1}, protocol.FileID{Inode: 2}}
+	aliases.Bind(alias)
+	state := aliases.GetState()
+	require.NoError(t, aliases.MoveToIndex(state))
+	require.NoError(t, os.Truncate(path, int64(2*os.Getpagesize())))
+
+	for range 2 {
+		_, err = opened.OpenFile(alias.ID, unix.O_PATH)
+		require.ErrorIs(t, err, unix.EIO)
+	}
+	require.Equal(t, []error{err}, reported)
+	require.ErrorIs(t, aliases.MoveToIndex(state), unix.EIO)
 }

@@ -124,7 +124,9 @@ func (t *Tree) OpenFile(id protocol.FileID, flags int) (*File, error) {
 	}
 	kernelID, exists := t.Aliases.getKernelID(id)
 	handle, isValid := t.encodeHandle(kernelID)
-	if !exists || !isValid {
+	if err := t.Aliases.Err(); err != nil {
+		return nil, err
+	} else if !exists || !isValid {
 		return nil, unix.ESTALE
 	}
 	file := &File{ID: id, KernelID: kernelID}
@@ -233,7 +235,12 @@ func (t *Tree) adoptFile(fd int) (*File, error) {
 		_ = unix.Close(fd)
 		return nil, err
 	}
-	return &File{FD: fd, ID: t.Aliases.getID(id), KernelID: id}, nil
+	file := &File{FD: fd, ID: t.Aliases.getID(id), KernelID: id}
+	if err := t.Aliases.Err(); err != nil {
+		file.Close()
+		return nil, err
+	}
+	return file, nil
 }
 
 // FindByPath identifies the file at path without opening it. The kernel follows
@@ -244,7 +251,7 @@ func (t *Tree) FindByPath(base *File, path string) (File, error) {
 		err = unix.EXDEV
 	}
 	file := File{FD: base.FD, Path: path, isBorrowed: true, ID: t.Aliases.getID(id), KernelID: id}
-	if err == nil {
+	if err = cmp.Or(err, t.Aliases.Err()); err == nil {
 		markRecent(file.ID)
 	}
 	return file, err

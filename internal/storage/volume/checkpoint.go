@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"path/filepath"
@@ -79,7 +80,7 @@ func (v *checkpointer) syncTree() error {
 		}
 	}
 	// After the snapshot, so that the journal has each change that a recovery from it skips.
-	if err := v.journal.Save(); err != nil {
+	if err := cmp.Or(v.tree.Aliases.Err(), v.journal.Save()); err != nil {
 		return err
 	}
 	if err := v.store.SyncTree(); err != nil {

@@ -178,9 +178,10 @@ func load(options Options, isNewStandby bool) (_ *Volume, err error) {
 	if err := v.openJournal(); err != nil {
 		return nil, err
 	}
-	if err := v.recover(); err != nil {
+	if err := cmp.Or(v.recover(), v.tree.Aliases.Err()); err != nil {
 		return nil, err
 	}
+	v.tree.Aliases.SetErrorHandler(func(err error) { _ = v.lifecycle.Fail(err) })
 	if options.IsReadOnly {
 		v.store.Orphans.ReleaseReserve()
 	}
