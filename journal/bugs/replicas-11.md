@@ -1,6 +1,6 @@
 # replicas-11: a replica whose disk hangs is never repaired
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -14,12 +14,10 @@ With a repair delay of 5 s, a standby on a frozen file system was still `waiting
 
 The planner takes a replica on a server that answers for absent only if its role is `failed`.
 
+## Fix
+
+A replica also counts as absent while it is opening, and once its probe has owed a flush for 10 s, which `nelfs status` then says.
+
 ## Test
 
-`hung_disk_is_never_repaired.py`.
-
-## Known issue
-
-| Group | Severity | Trigger | Result | To avoid it |
-|---|---|---|---|---|
-| Full or damaged disks | error or delay | A replica's disk hangs instead of failing, and its server answers | No repair starts, so the volume keeps one copy | Stop that server |
+`TestReplicaOnAHungDiskIsReplaced` in `internal/ops/repair`, and `hung_disk_is_never_repaired.py`.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# reproduction: bug=replicas-11 set=long expected=replicas=\['store2', 'store3'\]
+# reproduction: bug=replicas-11 set=long expected=pass
 """A replica whose disk has not opened for the volume's repair delay must be replaced, also if the disk hangs instead of failing.
 
 The standby's file system is frozen before its server starts. With RESTARTS=0 the server keeps running.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# reproduction: bug=replicas-12 set=long expected=copy_count=2
+# reproduction: bug=replicas-12 set=long expected=pass
 """Each server takes part in one copy of a repair at a time, also after that copy has been interrupted once.
 
 A lost server had two replicas. Their primary restarts during the first copy, which takes a minute. CONTROL=1 omits the restart.

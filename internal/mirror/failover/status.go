@@ -33,6 +33,8 @@ type Status struct {
 	HasLease bool `json:"has_lease,omitempty"`
 	// IsOpening: the server is still recovering this copy, so IsInSync is unknown.
 	IsOpening bool `json:"is_opening,omitempty"`
+	// IsHung: the disk of this replica, which does not serve, has long owed a flush.
+	IsHung bool `json:"is_hung,omitempty"`
 	// These show the progress of the latest catch-up.
 	FileCount      uint64 `json:"file_count,omitempty"`
 	TotalFileCount uint64 `json:"total_file_count,omitempty"`
@@ -58,7 +60,7 @@ func (m *Manager) GetStatus() map[string]Status {
 			follower := current.follower.GetStatus()
 			status.FileCount, status.TotalFileCount = follower.FileCount, follower.TotalFileCount
 			status.ByteCount, status.TotalByteCount = follower.ByteCount, follower.TotalByteCount
-			status.Error = cmp.Or(status.Error, follower.Error)
+			status.IsHung, status.Error = follower.IsHung, cmp.Or(status.Error, follower.Error)
 		}
 		statuses[name] = status
 	}

@@ -22,6 +22,8 @@ const (
 	// idleTimeout ends the sampling once nobody reads it. Samples are kept for maxSampleAge, through a change of role.
 	idleTimeout  = 3 * time.Second
 	maxSampleAge = time.Minute
+	// hangTimeout is how long a probe takes before its disk counts as hung.
+	hangTimeout = 10 * time.Second
 	// A write, and sectorsPerUnit, each count as one unit of work. A read counts as several, since no cache of the device absorbs it.
 	unitsPerRead   = 4
 	sectorsPerUnit = 256
@@ -31,12 +33,13 @@ const (
 type Monitor struct {
 	probePath string
 
-	mu        sync.Mutex // never held during I/O
-	isRunning bool
-	readAt    time.Time
-	sampledAt time.Time
-	samples   []Report
-	report    Report
+	mu         sync.Mutex // never held during I/O
+	isRunning  bool
+	readAt     time.Time
+	sampledAt  time.Time
+	probeStart time.Time // zero unless a probe is running
+	samples    []Report
+	report     Report
 }
 
 // NewMonitor returns the Monitor of the replica with stateDirectory.
@@ -60,11 +63,32 @@ func (m *Monitor) ReadReport() Report {
 	return m.report
 }
 
+// CheckHang returns an error while the disk has owed a flush for hangTimeout. It never blocks, and accepts a nil Monitor.
+func (m *Monitor) CheckHang() error {
+	if m == nil {
+		return nil
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.probeStart.IsZero() || time.Since(m.probeStart) < hangTimeout {
+		return nil
+	}
+	return fmt.Errorf("its disk hangs or is frozen: it has completed no flush since %s", m.probeStart.Format(time.DateTime))
+}
+
+func (m *Monitor) setProbeStart(start time.Time) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.probeStart = start
+}
+
 func (m *Monitor) run() {
 	defer processStalls.start()()
 	for {
 		start, stallTime, device := time.Now(), processStalls.readTotal(), m.readDeviceCounters()
+		m.setProbeStart(start)
 		err := m.writeProbe()
+		m.setProbeStart(time.Time{})
 		sample := Report{FlushTime: time.Since(start)}
 		time.Sleep(sampleInterval - sample.FlushTime)
 		sample.ServiceTime = m.readDeviceCounters().getServiceTime(device)

@@ -73,7 +73,8 @@ type FollowerStatus struct {
 	IsIncremental                  bool // the latest catch-up has needed no scan
 	FileCount, ByteCount           uint64
 	TotalFileCount, TotalByteCount uint64
-	Error                          string // why the last attachment ended, until one follows
+	Error                          string // why the last attachment ended, until one follows, or that the disk hangs
+	IsHung                         bool
 }
 
 // Report is the result of Verify.
@@ -131,6 +132,9 @@ func (f *Follower) GetStatus() FollowerStatus {
 	status := f.status
 	status.IsFollowing, status.FileCount, status.ByteCount = f.primary != nil, f.progress.FileCount.Load(), f.progress.ByteCount.Load()
 	status.TotalFileCount, status.TotalByteCount = max(status.TotalFileCount, status.FileCount), max(status.TotalByteCount, status.ByteCount)
+	if err := f.options.Monitor.CheckHang(); err != nil {
+		status.IsHung, status.Error = true, err.Error()
+	}
 	return status
 }
 

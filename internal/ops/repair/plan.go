@@ -25,7 +25,12 @@ type planner struct {
 	survey     failover.Survey
 	// absences has the duties that the latest survey did not find, and for how long no survey has.
 	absences map[duty]time.Duration
+	// copies has the replicas that are catching up, and the time since a survey last saw one do so.
+	copies map[duty]time.Duration
 }
+
+// maxRetryGap is how long an interrupted catch-up keeps its servers from other repairs. One that keeps failing retries less often.
+const maxRetryGap = 30 * time.Second
 
 // replacement is a duty that is due to move. For a replica, source is the primary.
 type replacement struct {
@@ -37,10 +42,15 @@ func (p *planner) isAnswering(server string) bool {
 	return p.survey.Errors[server] == nil && !p.clusterMap.Servers[server].IsRevoked
 }
 
+// lacksDisk reports whether a replica's disk has failed, hangs, or has not opened yet.
+func lacksDisk(status failover.Status) bool {
+	return status.Role == failover.RoleFailed || status.IsOpening || status.IsHung
+}
+
 // update takes a survey of all servers. elapsed is the time since the previous one.
 func (p *planner) update(clusterMap config.ClusterMap, survey failover.Survey, elapsed time.Duration) {
-	previous := p.absences
-	p.clusterMap, p.survey, p.absences = clusterMap, survey, map[duty]time.Duration{}
+	previous, previousCopies := p.absences, p.copies
+	p.clusterMap, p.survey, p.absences, p.copies = clusterMap, survey, map[duty]time.Duration{}, map[duty]time.Duration{}
 	noteAbsence := func(absent duty) {
 		p.absences[absent] = 0
 		if duration, wasAbsent := previous[absent]; wasAbsent {
@@ -54,12 +64,20 @@ func (p *planner) update(clusterMap config.ClusterMap, survey failover.Survey, e
 	}
 	for name, route := range clusterMap.Volumes {
 		// A replica that only the authority cannot reach is still a second copy.
-		if _, primary, _ := survey.FindPrimary(name); len(route.Servers) < 2 || primary.IsInSync {
+		_, primary, _ := survey.FindPrimary(name)
+		if len(route.Servers) < 2 || primary.IsInSync {
 			continue
 		}
 		for _, server := range route.Servers {
-			if !p.isAnswering(server) || survey.Servers[server].Volumes[name].Role == failover.RoleFailed {
-				noteAbsence(duty{server, name, route.ID})
+			d, status := duty{server, name, route.ID}, survey.Servers[server].Volumes[name]
+			sinceCopy, hasCopied := previousCopies[d]
+			switch {
+			case !p.isAnswering(server) || lacksDisk(status):
+				noteAbsence(d)
+			case status.Role == failover.RoleCatchingUp || status.Error == "" && server == primary.Peer:
+				p.copies[d] = 0
+			case hasCopied && sinceCopy+elapsed < maxRetryGap:
+				p.copies[d] = sinceCopy + elapsed
 			}
 		}
 	}
@@ -113,13 +131,12 @@ func (p *planner) listReplacements() (due []replacement, findings []doctor.Findi
 	return due, findings
 }
 
-// listCopyingServers returns both ends of each catch-up that is under way. One that has an error may never end.
+// listCopyingServers returns both ends of each catch-up that is under way.
 func (p *planner) listCopyingServers() map[string]bool {
 	copying := map[string]bool{}
-	for name := range p.clusterMap.Volumes {
-		source, primary, err := p.survey.FindPrimary(name)
-		if err == nil && primary.Peer != "" && !primary.IsInSync && p.isAnswering(primary.Peer) && p.survey.Servers[primary.Peer].Volumes[name].Error == "" {
-			copying[source], copying[primary.Peer] = true, true
+	for d := range p.copies {
+		for _, server := range p.clusterMap.Volumes[d.volume].Servers {
+			copying[server] = true
 		}
 	}
 	return copying

@@ -126,3 +126,25 @@ func TestFailedDiskIsReplacedButNotItsCoordinator(t *testing.T) {
 	due, _ = s.advance(0)
 	require.Equal(t, replacementOfB, due)
 }
+
+func TestReplicaOnAHungDiskIsReplaced(t *testing.T) {
+	for _, status := range []failover.Status{{Role: failover.RoleWaiting, IsOpening: true}, {Role: failover.RoleCatchingUp, IsHung: true}} {
+		s := newScenario()
+		s.setStatus("b", "v", status)
+		due, _ := s.advance(30 * time.Minute)
+		require.Equal(t, replacementOfB, due)
+		require.Empty(t, s.planner.listCopyingServers())
+	}
+}
+
+func TestInterruptedCopyKeepsItsServersBusy(t *testing.T) {
+	s, expected := newScenario(), map[string]bool{"a": true, "b": true}
+	s.setStatus("b", "v", failover.Status{Role: failover.RoleCatchingUp, Error: "the primary has restarted"})
+	s.advance(time.Hour)
+	require.Equal(t, expected, s.planner.listCopyingServers())
+	s.setStatus("b", "v", failover.Status{Role: failover.RoleWaiting, Error: "the copy has failed"})
+	s.advance(maxRetryGap / 2)
+	require.Equal(t, expected, s.planner.listCopyingServers())
+	s.advance(maxRetryGap / 2)
+	require.Empty(t, s.planner.listCopyingServers())
+}

@@ -180,7 +180,7 @@ func (r *Repairer) retireReplica(ctx context.Context, next replacement) error {
 	if err != nil {
 		return err
 	}
-	if primary.Peer != next.server || primary.IsInSync || survey.Errors[next.server] == nil && survey.Servers[next.server].Volumes[next.volume].Role != failover.RoleFailed {
+	if primary.Peer != next.server || primary.IsInSync || survey.Errors[next.server] == nil && !lacksDisk(survey.Servers[next.server].Volumes[next.volume]) {
 		return errors.New("it has returned, or has been removed")
 	}
 	return client.Call(ctx, client.ClusterMap.GetEndpoint(next.source), failover.RetireRoute, next.volume, nil)
