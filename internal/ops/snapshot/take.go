@@ -131,7 +131,7 @@ func (s *Store) take(ctx context.Context, input request) (result Result, err err
 	resume()
 	if result.Pause = time.Since(start); err != nil {
 		return result, err
-	} else if err := served.WaitForLease(); err != nil { // Another primary may have changed either tree.
+	} else if err = served.WaitForLease(); err != nil { // Another primary may have changed either tree.
 		return result, fmt.Errorf("the volume stopped on this server meanwhile: %w; repeat the command", err)
 	} else if standbyErr == nil && (after.IsInSync != before.IsInSync || after.Peer != before.Peer) {
 		standbyErr = errors.New("it did not stay in sync")
