@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"golang.org/x/sys/cpu"
+	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/sys/blocking"
 )
@@ -40,6 +41,7 @@ type loadCounters struct {
 
 // TuneRuntime adapts Go's collector and scheduler to the load of s, until ctx ends. It is for a process that only serves.
 func (s *Server) TuneRuntime(ctx context.Context) {
+	go growDescriptorTable()
 	go func() {
 		percent := minGCPercent
 		for ticks := time.Tick(time.Second); ; {
@@ -55,6 +57,15 @@ func (s *Server) TuneRuntime(ctx context.Context) {
 			s.setReadBound(isReadBound(requestRate/uint64(loopCount), jobRate/uint64(loopCount), s.isReadBound.Load()))
 		}
 	}()
+}
+
+// growDescriptorTable makes room for thousands of clients in one step. Each time that the kernel doubles the table
+// by itself, every accept and open waits for an RCU grace period (expand_fdtable in Linux).
+func growDescriptorTable() {
+	const tableSize = 16 << 10
+	if descriptor, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, tableSize-1); err == nil { // it fails under a lower limit
+		unix.Close(descriptor)
+	}
 }
 
 // isReadBound takes the rates of one loop.

@@ -142,6 +142,12 @@ func (h *harness) measureRestart(name string, fleet *loadgen.Fleet, crash func(*
 		name, histogram.Round(servingAt.Sub(startedAt)), probeCount, histogram.Round(readTimes[0]), histogram.Round(readTimes[probeCount/2]),
 		histogram.Round(readTimes[probeCount-1]), histogram.Round(reassertedAt.Sub(startedAt)))
 	h.t.Logf("%s: new calls from serving until all reasserted: %v", name, background.Summarize(servingAt, reassertedAt))
+	var p99s []time.Duration
+	for index := range 10 {
+		intervalStart := servingAt.Add(time.Duration(index) * timelineInterval)
+		p99s = append(p99s, histogram.Round(background.Summarize(intervalStart, intervalStart.Add(timelineInterval)).P99))
+	}
+	h.t.Logf("%s: their p99 in each of the first intervals of %v: %v", name, timelineInterval, p99s)
 	h.t.Logf("%s: the same without the first second: %v", name, background.Summarize(servingAt.Add(time.Second), reassertedAt))
 }
 

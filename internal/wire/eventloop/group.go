@@ -53,18 +53,29 @@ func (g *Group) AddSocketInTurn(descriptor int, owner any) (*Socket, error) {
 }
 
 func (g *Group) addSocket(descriptor int, owner any, isInTurn bool) (*Socket, error) {
+	poller, err := g.reservePoller(isInTurn)
+	if err != nil {
+		unix.Close(descriptor)
+		return nil, err
+	}
+	defer poller.socketCount.Add(-1)
+	return poller.AddSocket(descriptor, owner)
+}
+
+// reservePoller adds one to the result's socketCount. Thousands of clients pass mu at once after a restart, so it covers no epoll_ctl.
+func (g *Group) reservePoller(isInTurn bool) (*Poller, error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	selected, err := g.selectLoopLocked()
 	if err != nil {
-		unix.Close(descriptor)
 		return nil, err
 	}
 	if isInTurn && len(g.loops) == g.maxLoopCount {
 		g.turnCount++
 		selected = g.loops[g.turnCount%len(g.loops)]
 	}
-	return selected.poller.AddSocket(descriptor, owner)
+	selected.poller.socketCount.Add(1)
+	return selected.poller, nil
 }
 
 func (g *Group) selectLoopLocked() (*loop, error) {
@@ -72,8 +83,8 @@ func (g *Group) selectLoopLocked() (*loop, error) {
 		return nil, net.ErrClosed
 	}
 	if len(g.loops) > 0 {
-		least := slices.MinFunc(g.loops, func(a, b *loop) int { return cmp.Compare(a.poller.getSocketCount(), b.poller.getSocketCount()) })
-		if len(g.loops) >= g.maxLoopCount || least.poller.getSocketCount() == 0 {
+		least := slices.MinFunc(g.loops, func(a, b *loop) int { return cmp.Compare(a.poller.socketCount.Load(), b.poller.socketCount.Load()) })
+		if len(g.loops) >= g.maxLoopCount || least.poller.socketCount.Load() == 0 {
 			return least, nil
 		}
 	}
@@ -90,7 +101,7 @@ func (g *Group) stopEmptyLoops() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.setLoopsLocked(slices.DeleteFunc(g.loops, func(l *loop) bool {
-		isEmpty := l.poller.getSocketCount() == 0
+		isEmpty := l.poller.socketCount.Load() == 0
 		if isEmpty {
 			l.stop()
 		}

@@ -28,6 +28,8 @@ type Poller struct {
 	descriptor, wakeUpDescriptor int
 	// sockets is replaced when it grows. An event for an index that has been reused is only spurious.
 	sockets atomic.Pointer[[]atomic.Pointer[Socket]]
+	// socketCount includes those that a Group is about to add.
+	socketCount atomic.Int32
 
 	// mu guards these, and orders the changes of sockets and of their events. Poll does not take it.
 	mu          sync.Mutex
@@ -82,6 +84,7 @@ func (p *Poller) AddSocket(descriptor int, owner any) (*Socket, error) {
 	s := &Socket{Owner: owner, poller: p, descriptor: descriptor, mayBeWritable: make(chan struct{}, 1)}
 	s.referenceCount.Store(1)
 	s.isSuspended.Store(true)
+	p.socketCount.Add(1)
 	p.mu.Lock()
 	if len(p.freeIndexes) == 0 {
 		p.growLocked()
@@ -110,12 +113,6 @@ func (p *Poller) growLocked() {
 	p.sockets.Store(&grown)
 }
 
-func (p *Poller) getSocketCount() int {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return len(*p.sockets.Load()) - len(p.freeIndexes)
-}
-
 func (p *Poller) controlSocket(operation int, s *Socket) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -133,6 +130,7 @@ func (p *Poller) removeSocket(s *Socket) {
 	defer p.mu.Unlock()
 	(*p.sockets.Load())[s.index].Store(nil)
 	p.freeIndexes = append(p.freeIndexes, s.index)
+	p.socketCount.Add(-1)
 }
 
 // Requeue puts a claimed socket, whose input was not consumed, into the batch that follows its release. No Receive may come in between.
