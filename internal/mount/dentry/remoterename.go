@@ -24,6 +24,14 @@ type RenameLookups struct {
 	files []protocol.FileID // zero after a failure
 }
 
+// FindFile returns the file that the lookup of name has found, or zero.
+func (l RenameLookups) FindFile(name inode.EntryName) protocol.FileID {
+	if index := slices.Index(l.names, name); index >= 0 {
+		return l.files[index]
+	}
+	return protocol.FileID{}
+}
+
 // RecordRenameLookup returns the earlier name under which the caller's rename has
 // found file too, if any. vfs_rename would then return success without an
 // upcall, although another client may have made the same rename in between.

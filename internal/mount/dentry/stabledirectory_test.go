@@ -24,9 +24,9 @@ func TestEveryChangeEndsStability(t *testing.T) {
 	for description, change := range map[string]func(){
 		"absence":            func() { u.RecordAbsence(name) },
 		"removal":            func() { nodes.RecordRemoval(name) },
-		"rename":             func() { nodes.RecordRename(name, otherName, nodes.GetClock(), false) },
-		"replacement":        func() { nodes.RecordRename(otherName, name, nodes.GetClock(), false) },
-		"exchange":           func() { nodes.RecordRename(otherName, name, nodes.GetClock(), true) },
+		"rename":             func() { nodes.RecordRename(name, otherName, protocol.FileID{}, nodes.GetClock(), false) },
+		"replacement":        func() { nodes.RecordRename(otherName, name, protocol.FileID{}, nodes.GetClock(), false) },
+		"exchange":           func() { nodes.RecordRename(otherName, name, protocol.FileID{}, nodes.GetClock(), true) },
 		"remote rename":      func() { nodes.Register(otherName, reply, nodes.GetClock(), false).LookupCount-- },
 		"remote replacement": func() { nodes.Register(name, otherReply, nodes.GetClock(), false) },
 		"overtaken reply":    func() { nodes.Register(name, otherReply, 0, false) },

@@ -105,9 +105,10 @@ func (fs *fileSystem) Rename(_ <-chan struct{}, in *fuse.RenameIn, oldName, newN
 	request.Mode, request.Destination = in.Flags, &protocol.Location{Base: newParent.Reference, Path: newName}
 	_, status := u.Send(request)
 	if status.Ok() {
-		fs.nodes.RecordRename(inode.EntryName{Parent: u.Node, Name: oldName}, inode.EntryName{Parent: newParent, Name: newName}, clock, in.Flags&unix.RENAME_EXCHANGE != 0)
+		source := inode.EntryName{Parent: u.Node, Name: oldName}
+		fs.nodes.RecordRename(source, inode.EntryName{Parent: newParent, Name: newName}, lookups.FindFile(source), clock, in.Flags&unix.RENAME_EXCHANGE != 0)
 		fs.dentries.WatchNewAncestors(inode.EntryName{Parent: newParent, Name: newName})
-		fs.dentries.WatchNewAncestors(inode.EntryName{Parent: u.Node, Name: oldName}) // after an exchange
+		fs.dentries.WatchNewAncestors(source) // after an exchange
 		u.dentries.ReattachAliased()
 	}
 	return u.dentries.CorrectLoopError(status, lookups, inode.EntryName{Parent: u.Node, Name: oldName}, inode.EntryName{Parent: newParent, Name: newName}, in.Flags)

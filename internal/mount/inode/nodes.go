@@ -1,6 +1,7 @@
 package inode
 
 import (
+	"cmp"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -257,11 +258,16 @@ func (t *Table) recordRemovalLocked(name EntryName) {
 	t.deleteNameLocked(name)
 }
 
-// RecordRename records a rename whose upcall began at clock.
-func (t *Table) RecordRename(from, to EntryName, clock uint64, isExchange bool) {
+// RecordRename records a rename whose upcall began at clock. sourceFile is what the caller's lookup of from has found, or zero.
+func (t *Table) RecordRename(from, to EntryName, sourceFile protocol.FileID, clock uint64, isExchange bool) {
 	t.Lock()
 	defer t.Unlock()
 	source, target := t.byName[from], t.byName[to]
+	// A revalidation takes no lock, so it can find the directory under its new name first. That directory is not the one that the rename replaces.
+	if target != nil && target.IsDirectory && target.Reference.ID == sourceFile {
+		source, target = cmp.Or(source, target), nil
+		t.deleteNameLocked(to)
+	}
 	move := func(moved *Node, name EntryName) {
 		if moved == nil {
 			return
