@@ -89,7 +89,8 @@ func TestChattrInvalidatesItsFile(t *testing.T) {
 
 // The watch ignores this process's events, so the ioctl is as silent as on a kernel that does not report it.
 func TestCloseReportsFlagsThatTheKernelDoesNot(t *testing.T) {
-	defer func(original func() bool) { treewatch.KernelReportsFlagChanges = original }(treewatch.KernelReportsFlagChanges)
+	original := treewatch.KernelReportsFlagChanges
+	t.Cleanup(func() { treewatch.KernelReportsFlagChanges = original }) // after the server has stopped
 	treewatch.KernelReportsFlagChanges = func() bool { return false }
 	f := startCacheFixture(t, "ext4")
 	f.connectCache().Close() // the first cache still needs the closes

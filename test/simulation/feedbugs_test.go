@@ -34,7 +34,7 @@ var feedBugs = []struct{ name, test, expectedFailure, original, replacement stri
 		"holds are granted after the read of the feed", "TestUnlinkSeesHoldOrValidationSeesUnlink", "has freed an open file",
 		"l.prepareChecks(checks)", "l.prepareChecks(make([]cachewire.Check, len(checks)))\n\tdefer l.prepareChecks(checks)",
 	},
-	{"a validation skips the lease", "TestValidationAndForwardWaitForLease", "without a lease", "if err := served.WaitForLease(); err != nil {", "if err := served.Err(); err != nil {"},
+	{"a validation skips the lease", "TestValidationAndForwardWaitForLease", "without a lease", "l.beginValidation()\n\tif err := served.WaitForLease();", "l.beginValidation()\n\tif err := served.Err();"},
 	{"a loop's validation skips the lease", "TestValidationAndForwardWaitForLease", "without a lease", "if !served.HasLease() || served.Err() != nil {", "if served.Err() != nil {"},
 	{"a loop's validation skips foreign changes", "TestForeignChangeInvalidatesAll", "not in the feed", " || !served.GetFiller().AreExternalChangesRecorded()", ""},
 	{"a forward skips the lease", "TestValidationAndForwardWaitForLease", "without a lease", " || !hasLease()", ""},
