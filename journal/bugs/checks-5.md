@@ -1,0 +1,25 @@
+# checks-5: a snapshot's pause delays reads of the files that a change waits for
+
+State: open
+
+## Found by
+
+The tester who checked the promises of new code.
+
+## Symptom
+
+With a storage command that took 8 s, a `stat` of a shared log and a listing of a directory with a waiting `rename` each took 8 s. The guide says that reads continue.
+
+## Cause
+
+A mutation waits for its reservation in the paused log while it holds its name and inode locks.
+
+## Test
+
+`snapshot_delays_reads.py`, which is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Backups, restores and failover | error or delay | A change waits for a snapshot's pause | Reads of its file, and listings of its directory, wait too |  |
