@@ -28,7 +28,7 @@ func startSingleLoop(t *testing.T) *fixture {
 	return f
 }
 
-// connectTLS also returns the client's TCP socket.
+// connectTLS returns once a loop is the connection's reader, also with the client's TCP socket.
 func (f *fixture) connectTLS() (*testClient, net.Conn) {
 	publicKey, privateKey, err := ed25519.GenerateKey(nil)
 	require.NoError(f.t, err)
@@ -39,6 +39,7 @@ func (f *fixture) connectTLS() (*testClient, net.Conn) {
 	near, far := connectLoopback(f.t)
 	c := f.connectOver(tls.Client(near, config), tls.Server(rpc.WrapSocket(far), config))
 	require.NotNil(f.t, c.main.socket, "no loop has the connection")
+	require.Eventually(f.t, func() bool { return !c.main.socket.IsSuspended() }, testTimeout, time.Millisecond)
 	return c, near
 }
 
@@ -197,7 +198,6 @@ func listTurns(t *testing.T, uids []uint32, callCount, turnCount int) (turnUIDs 
 	})
 	for _, uid := range uids {
 		c, _ := f.connectTLS()
-		require.Eventually(t, func() bool { return !c.main.socket.IsSuspended() }, testTimeout, time.Millisecond)
 		c.main.latestUID = uid
 		for range callCount {
 			c.Enqueue(c.prepareRequest(protocol.Request{Op: protocol.OpPing}))
