@@ -74,11 +74,14 @@ test-differential: prepare-test
 	$(LONG_TEST) ./test/preload -run IdenticalResults -preload.calls=100000
 
 # At least 500 failovers under load. Each round is a cluster that suffers every fault. The check of their delay needs an idle machine.
+# Then catch-ups, slow replicas, a cold redo, relays, repairs, drains and a rolling restart.
 test-failover: prepare-test
 	$(LONG_TEST) ./test/mirror -run TestFaultsUnderLoad -rounds 28 -parallel 4 -check-delay
+	$(LONG_TEST) ./internal/mirror/replica -run 'CatchUp' -absence-rounds 20 -parallel 4
 	$(LONG_TEST) ./test/mirror -run 'SlowReplica|ReadLoad'
-	$(LONG_TEST) ./internal/mirror/replica -run Incremental -absence-rounds 20
-	$(LONG_TEST) ./test/deploy -run Repair
+	$(LONG_TEST) ./test/fault -run 'RedoThatMakesProgress|ThroughAnotherServer'
+	$(LONG_TEST) ./test/deploy -run 'Repair|Drain|ReplacementOutlasts'
+	$(LONG_TEST) ./test/farm -run RollingRestart
 
 # Compares latencies, so it needs an idle machine.
 test-hot-files: prepare-test
