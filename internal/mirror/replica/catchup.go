@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -11,19 +10,8 @@ import (
 	"nelmark.example/nelfs/internal/storage/wal"
 )
 
-const (
-	// shortRound is a round after which the next may hold mutations back.
-	shortRound = 250 * time.Millisecond
-	// If rounds stay long at the lowest limit, a pause is tried after each pauseInterval. On a
-	// busy machine the calls slow the rounds down even below that limit, and a pause ends that.
-	pauseInterval = 10 * time.Second
-	// After stallTimeout at the lowest limit, the primary may hold calls for over 2 s.
-	stallTimeout = time.Minute
-	// checkpointInterval bounds what an interrupted catch-up copies again.
-	checkpointInterval = 10 * time.Second
-	// minMutationLimit is per second. Large writes have a limit of their own; see volume.ChangeTracker.
-	minMutationLimit = 100
-)
+// checkpointInterval bounds what an interrupted catch-up copies again.
+const checkpointInterval = 10 * time.Second
 
 // catchUp copies the primary's tree and state, and returns the position from which it ships its log.
 func (f *Follower) catchUp(primary *remote, joined *JoinReply, progress *treecopy.Progress) (wal.Position, error) {
@@ -31,55 +19,52 @@ func (f *Follower) catchUp(primary *remote, joined *JoinReply, progress *treecop
 	if err != nil {
 		return 0, err
 	}
-	runLastRound := f.runLastRound
+	attach := f.attachStandby
 	if joined.IsSuccessor {
-		runLastRound = f.runSuccessorsLastRound
+		attach = f.swapSuccessor
 	}
-	request := RoundRequest{MutationLimit: rate.Inf}
-	lastCheckpoint, lastPause, lastUnthrottled, isSynced := time.Now(), time.Now(), time.Now(), false
-	for previousStart, previousDuration := time.Now(), time.Hour; ; {
-		var changes treecopy.Changes
-		request.Number++
-		start := time.Now()
-		if err := callRemote(primary, "StartRound", request, &changes); err != nil {
-			return 0, err
-		}
-		if request.Pauses {
-			if position, isAttached, err := runLastRound(primary, copier, &changes); err != nil || isAttached {
-				return position, err
+	request, pacer := RoundRequest{MutationLimit: rate.Inf}, newRoundPacer(time.Now())
+	for number, lastCheckpoint, isSynced := uint64(1), time.Now(), false; ; number++ {
+		request.Number = number
+		round := roundResult{start: time.Now()}
+		paused, err := runRound(primary, copier, request)
+		round.hasPaused = paused.State != nil || request.Pauses && time.Since(round.start) >= drainTimeout
+		if err == nil && paused.State != nil {
+			var isAttached bool
+			if isAttached, err = attach(primary, copier, &paused); err == nil && isAttached {
+				return paused.Position, nil
 			}
-		} else if err := copier.RunRound(primary.ctx, &changes); err != nil {
+		}
+		if err != nil {
 			return 0, err
 		}
-
-		// Mutations slow down while they come faster than the rounds can shrink.
-		duration := time.Since(start)
-		isConverging := copier.IsScanning() || duration < shortRound || duration < previousDuration*3/4
-		if copier.IsBehind() || !isConverging {
-			mutationRate := rate.Limit(float64(changes.Count) / start.Sub(previousStart).Seconds())
-			request.MutationLimit = max(min(mutationRate, request.MutationLimit)/2, minMutationLimit)
-		} else if copier.IsScanning() {
-			request.MutationLimit = rate.Inf
-		}
-		if request.Pauses || copier.IsScanning() {
-			lastPause = time.Now()
-		}
-		isThrottled := request.MutationLimit == minMutationLimit
-		if !isThrottled {
-			lastUnthrottled = time.Now()
-		}
-		request.IsStalled = time.Since(lastUnthrottled) > stallTimeout
-		isOverdue := isThrottled && time.Since(lastPause) > pauseInterval
-		isClose := !copier.IsScanning() && !copier.IsBehind() && (duration < shortRound || isThrottled && duration < pauseTimeout/2 || isOverdue)
-		if isClose && !isSynced || time.Since(lastCheckpoint) > checkpointInterval {
+		round.end, round.isScanning, round.isBehind = time.Now(), copier.IsScanning(), copier.IsBehind()
+		round.copiedCount, round.copyingCount = copier.CountChanges()
+		if request = pacer.planRound(round); request.Pauses && !isSynced || time.Since(lastCheckpoint) > checkpointInterval {
 			// Now, so that syncing the copy does not delay the first flushes of the log.
 			if err := f.standby.Checkpoint(); err != nil {
 				return 0, err
 			}
-			lastCheckpoint, isSynced, isClose, duration = time.Now(), isClose, isClose && isOverdue, time.Hour
+			pacer.noteCheckpoint()
+			// A pause must not have to copy what has changed during a long checkpoint.
+			lastCheckpoint, isSynced, request.Pauses = time.Now(), request.Pauses, request.Pauses && time.Since(round.end) < max(round.end.Sub(round.start), shortRound/8)
 		}
-		request.Pauses, previousStart, previousDuration = isClose && !request.Pauses, start, duration
 	}
+}
+
+// runRound returns the primary's state if it was paused for the round, and otherwise zero. That pause may have timed out since.
+func runRound(primary *remote, copier *treecopy.Copier, request RoundRequest) (paused volume.PausedState, _ error) {
+	var changes treecopy.Changes
+	err := callRemote(primary, "StartRound", request, &changes)
+	if err == nil && request.Pauses {
+		err = callRemote(primary, "GetPausedState", true, &paused)
+	}
+	if err != nil {
+		return paused, err
+	} else if paused.State == nil {
+		return paused, copier.RunRound(primary.ctx, &changes)
+	}
+	return paused, copier.RunLastRound(primary.ctx, &changes)
 }
 
 func (f *Follower) startCopy(primary *remote, joined *JoinReply, progress *treecopy.Progress) (*treecopy.Copier, error) {
@@ -100,16 +85,12 @@ func (f *Follower) startCopy(primary *remote, joined *JoinReply, progress *treec
 	return copier, err
 }
 
-// runLastRound attaches the standby only if the primary has stayed paused throughout.
-func (f *Follower) runLastRound(primary *remote, copier *treecopy.Copier, changes *treecopy.Changes) (_ wal.Position, isAttached bool, _ error) {
-	var paused volume.PausedState
-	if err := cmp.Or(copier.RunLastRound(primary.ctx, changes), callRemote(primary, "GetPausedState", true, &paused)); err != nil {
-		return 0, false, err
-	}
+// attachStandby follows the last round. It reports false unless the primary has stayed paused throughout.
+func (f *Follower) attachStandby(primary *remote, copier *treecopy.Copier, paused *volume.PausedState) (isAttached bool, _ error) {
 	if err := callRemote(primary, "Attach", true, &isAttached); err != nil || !isAttached {
-		return 0, false, err
+		return false, err
 	}
-	return paused.Position, true, f.finishCopy(primary, copier, &paused)
+	return true, f.finishCopy(primary, copier, paused)
 }
 
 func (f *Follower) finishCopy(primary *remote, copier *treecopy.Copier, paused *volume.PausedState) error {

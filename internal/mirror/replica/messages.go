@@ -83,7 +83,7 @@ type Renewal struct {
 type RoundRequest struct {
 	Number        uint64
 	MutationLimit rate.Limit
-	IsStalled     bool // the lowest limit has not been enough for stallTimeout
+	IsStalled     bool // a limit has applied for stallTimeout
 	Pauses        bool // hold mutations back until Attach, the next round, or a timeout
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"nelmark.example/nelfs/internal/storage/mirroring"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/treecopy"
 	"nelmark.example/nelfs/internal/storage/volume"
@@ -18,9 +19,14 @@ import (
 )
 
 const (
-	// A catch-up's last round holds mutations back for up to pauseTimeout. Of that, it waits up to drainTimeout for the running ones.
-	drainTimeout = 500 * time.Millisecond
-	pauseTimeout = 1100 * time.Millisecond
+	// A catch-up's last round holds mutations back for up to pauseTimeout, and less if a call would then have waited
+	// for over maxTotalDelay, but for at least minPauseTimeout. Of that, it waits up to drainTimeout for the running ones.
+	drainTimeout    = 500 * time.Millisecond
+	pauseTimeout    = 1100 * time.Millisecond
+	maxTotalDelay   = 1800 * time.Millisecond
+	minPauseTimeout = maxTotalDelay - mirroring.MaxCopyDelay
+	// stalledPauseTimeout replaces those for a RoundRequest with IsStalled.
+	stalledPauseTimeout = 1900 * time.Millisecond
 	// comparisonDrainTimeout is drainTimeout for a comparison.
 	comparisonDrainTimeout = 2 * time.Second
 	pollTimeout            = time.Second
@@ -156,10 +162,14 @@ func (s *Service) StartRound(request *Request[RoundRequest], changes *treecopy.C
 		} else {
 			a.tracker.LimitMutations(rate.Inf, false)
 		}
-		if round.Pauses && s.primary.mayPause(a) {
-			s.pause(a, v)
-		} else if round.Pauses { // a successor waits for SwapStandby
-			time.Sleep(shortRound / 2)
+		timeout := min(max(maxTotalDelay-a.tracker.GetLongestWait(), minPauseTimeout), pauseTimeout)
+		if round.IsStalled {
+			timeout = stalledPauseTimeout
+		}
+		if round.Pauses && s.primary.mayPause(a) && a.tracker.PreparePause(timeout) {
+			s.pause(a, v, timeout)
+		} else if round.Pauses { // for SwapStandby, or for large writes to end
+			time.Sleep(shortRound / 8)
 		}
 		a.roundNumber, a.round = round.Number, a.tracker.Take()
 	}
@@ -168,7 +178,7 @@ func (s *Service) StartRound(request *Request[RoundRequest], changes *treecopy.C
 }
 
 // pause may fail, which the standby learns from GetPausedState.
-func (s *Service) pause(a *attachment, v *volume.Volume) {
+func (s *Service) pause(a *attachment, v *volume.Volume, timeout time.Duration) {
 	start := time.Now()
 	resume, err := v.Pause(drainTimeout)
 	if err != nil {
@@ -182,7 +192,7 @@ func (s *Service) pause(a *attachment, v *volume.Volume) {
 			hasResumed = true
 			resume(mirror)
 		}
-		a.pauseTimer = time.AfterFunc(pauseTimeout-min(time.Since(start), drainTimeout), func() {
+		a.pauseTimer = time.AfterFunc(timeout-min(time.Since(start), drainTimeout), func() {
 			s.primary.mu.Lock()
 			defer s.primary.mu.Unlock()
 			if !hasResumed {

@@ -10,7 +10,6 @@ import (
 	"nelmark.example/nelfs/internal/mirror/health"
 	"nelmark.example/nelfs/internal/storage/treecopy"
 	"nelmark.example/nelfs/internal/storage/volume"
-	"nelmark.example/nelfs/internal/storage/wal"
 )
 
 // A successor is a third replica that is to replace the standby. It catches up beside the standby, and repeats
@@ -180,27 +179,20 @@ func (p *Primary) swapLocked(a *attachment) error {
 	return nil
 }
 
-// runSuccessorsLastRound is runLastRound for a successor, whose copy must be durable before the record names it.
-func (f *Follower) runSuccessorsLastRound(primary *remote, copier *treecopy.Copier, changes *treecopy.Changes) (_ wal.Position, isAttached bool, _ error) {
-	var paused volume.PausedState
-	if err := callRemote(primary, "GetPausedState", true, &paused); err != nil || paused.State == nil {
-		return 0, false, cmp.Or(err, copier.RunRound(primary.ctx, changes))
-	}
-	if err := copier.RunLastRound(primary.ctx, changes); err != nil {
-		return 0, false, err
-	}
+// swapSuccessor is attachStandby for a successor, whose copy must be durable before the record names it.
+func (f *Follower) swapSuccessor(primary *remote, copier *treecopy.Copier, paused *volume.PausedState) (isAttached bool, _ error) {
 	var isHeld bool
 	if err := callRemote(primary, "HoldPause", true, &isHeld); err != nil || !isHeld {
-		return 0, false, err
+		return false, err
 	}
-	if err := f.finishCopy(primary, copier, &paused); err != nil {
-		return 0, false, err
+	if err := f.finishCopy(primary, copier, paused); err != nil {
+		return false, err
 	}
 	if err := f.makeCopyDurable(); err != nil {
-		return 0, false, err
+		return false, err
 	}
 	if err := callRemote(primary, "Swap", true, &isAttached); err != nil || !isAttached {
-		return 0, false, fmt.Errorf("%w: %w", errNotSwapped, cmp.Or(err, fmt.Errorf("its checkpoints have taken over %v", swapHoldTimeout)))
+		return false, fmt.Errorf("%w: %w", errNotSwapped, cmp.Or(err, fmt.Errorf("its checkpoints have taken over %v", swapHoldTimeout)))
 	}
-	return paused.Position, true, nil
+	return true, nil
 }

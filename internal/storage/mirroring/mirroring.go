@@ -32,6 +32,8 @@ type Link struct {
 	// Has32BitTimes: the latest standby to join stores no time after 2038, so calls set none.
 	Has32BitTimes atomic.Bool
 
+	runningUnitCount atomic.Int64 // the data of the running large writes, in dataUnitSize
+
 	trackersMu sync.Mutex // held while trackers is replaced
 	trackers   atomic.Pointer[[]*ChangeTracker]
 }

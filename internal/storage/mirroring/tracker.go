@@ -1,6 +1,7 @@
 package mirroring
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -17,14 +18,15 @@ import (
 const (
 	// dataUnitSize is how much of a write counts as one mutation against the limit.
 	dataUnitSize = 256 << 10
-	// A mutation waits for a copy for at most maxCopyDelay, and only while its
-	// deadline is more than minRemainingTime away. So the limit fails no call. With the pause
-	// of the last round, the delay stays under 2 s.
-	maxCopyDelay = 700 * time.Millisecond
-	// maxLongDelay replaces maxCopyDelay for a write above 1 MiB, since no pause can copy what a few such writers
-	// change in less, and for all calls once a copy has stalled. The volume would otherwise stay on one copy while they run.
-	maxLongDelay     = 10 * time.Second
+	// A mutation waits for a copy for at most MaxCopyDelay, and only while its
+	// deadline is more than minRemainingTime away. So the limit fails no call.
+	MaxCopyDelay = 1300 * time.Millisecond
+	// maxStalledDelay replaces MaxCopyDelay once a copy has stalled. N callers make at least N calls in each
+	// such delay. If the copy is slower than that, the volume would otherwise stay on one copy while they run.
+	maxStalledDelay  = 10 * time.Second
 	minRemainingTime = 15 * time.Second
+	// minPauseUnitCount is how much data any pause is expected to copy.
+	minPauseUnitCount = 128 << 20 / dataUnitSize
 )
 
 // ChangeTracker collects what changes in a primary while a replica copies it.
@@ -34,21 +36,28 @@ type ChangeTracker struct {
 	stopped chan struct{}
 	stop    func()
 
-	mu        sync.Mutex
-	changes   treecopy.Changes
-	limit     rate.Limit
-	isStalled bool
-	// Each has the whole limit, so that large writes delay no other mutation.
+	mu       sync.Mutex
+	changes  treecopy.Changes
+	limit    rate.Limit
+	maxDelay time.Duration
+	// Each has the whole limit, or half while the other is busy. So no other mutation waits behind a large write.
 	calls, dataUnits pacer
+	waitStarts       map[*fscall.Call]time.Duration // by Link.Clock
+	// writtenUnitCount is the data of the writes in changes.
+	writtenUnitCount uint64
+	// holdEnd is zero, or the time until which large writes wait as long as they may; see PreparePause.
+	holdEnd time.Duration
 }
 
 // pacer is the time, by Link.Clock, at which the next unit of work may start.
 type pacer time.Duration
 
 // reserve returns the delay before count units. Its debt is bounded, since some calls cannot wait.
-func (p *pacer) reserve(now time.Duration, count uint64, limit rate.Limit, maxDelay time.Duration) time.Duration {
+func (p *pacer) reserve(now time.Duration, count uint64, limit rate.Limit, maxDelay time.Duration, other pacer) time.Duration {
 	if count == 0 || limit == rate.Inf {
 		return 0
+	} else if time.Duration(other) > now {
+		limit /= 2
 	}
 	start := max(now, time.Duration(*p))
 	cost := time.Duration(min(float64(count)/float64(limit), maxDelay.Seconds()) * float64(time.Second))
@@ -58,7 +67,7 @@ func (p *pacer) reserve(now time.Duration, count uint64, limit rate.Limit, maxDe
 
 // TrackChanges starts a ChangeTracker. A standby and its successor each have one.
 func (l *Link) TrackChanges() *ChangeTracker {
-	t := &ChangeTracker{link: l, limit: rate.Inf, stopped: make(chan struct{})}
+	t := &ChangeTracker{link: l, limit: rate.Inf, maxDelay: MaxCopyDelay, waitStarts: map[*fscall.Call]time.Duration{}, stopped: make(chan struct{})}
 	t.stop = sync.OnceFunc(func() { close(t.stopped) })
 	l.trackersMu.Lock()
 	defer l.trackersMu.Unlock()
@@ -87,52 +96,115 @@ func (t *ChangeTracker) Stop() {
 func (t *ChangeTracker) LimitMutations(perSecond rate.Limit, isStalled bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.limit, t.isStalled = perSecond, isStalled
+	if t.limit, t.maxDelay = perSecond, MaxCopyDelay; isStalled {
+		t.maxDelay = maxStalledDelay
+	}
+}
+
+// GetLongestWait returns how long the oldest call that is waiting for the copy has done so.
+func (t *ChangeTracker) GetLongestWait() (longest time.Duration) {
+	now := t.link.Clock()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, start := range t.waitStarts {
+		longest = max(longest, now-start)
+	}
+	return longest
+}
+
+// PreparePause reports whether a pause of timeout can copy the data that is written or being written: it undoes the running
+// large writes, and must compare their ranges. Otherwise new large writes wait, until it reports true or for maxStalledDelay.
+func (t *ChangeTracker) PreparePause(timeout time.Duration) bool {
+	now := t.link.Clock()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	maxUnitCount := uint64(minPauseUnitCount)
+	if t.limit != rate.Inf {
+		maxUnitCount = max(maxUnitCount, uint64(float64(t.limit)*timeout.Seconds()*3/4))
+	}
+	if t.writtenUnitCount+uint64(t.link.runningUnitCount.Load()) <= maxUnitCount || t.holdEnd != 0 && now >= t.holdEnd {
+		t.holdEnd = 0
+		return true
+	}
+	t.holdEnd = cmp.Or(t.holdEnd, now+maxStalledDelay)
+	return false
 }
 
 // Take returns the changes since the last call.
 func (t *ChangeTracker) Take() (changes treecopy.Changes) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	changes, t.changes = t.changes, changes
+	changes, t.changes, t.writtenUnitCount = t.changes, changes, 0
 	return changes
 }
 
-// reserveDelay returns how long call must wait for the copy.
+// reserveDelay returns how long call must wait for the copy. If that is positive, endWait must follow.
 func (t *ChangeTracker) reserveDelay(call *fscall.Call) time.Duration {
 	request, now := call.Request, t.link.Clock()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	callDelay := maxCopyDelay
-	if t.isStalled {
-		callDelay = maxLongDelay
-	}
-	size, allowed := uint64(len(request.Data)), callDelay
+	unitCount, calls := uint64(len(request.Data))/dataUnitSize+countLargeWriteUnits(request), t.calls
+	delay := max(t.calls.reserve(now, 1, t.limit, t.maxDelay, t.dataUnits), t.dataUnits.reserve(now, unitCount, t.limit, t.maxDelay, calls))
 	if request.StageID != 0 {
-		size, allowed = request.Length, maxLongDelay
+		delay = max(delay, t.holdEnd-now)
 	}
-	allowed = min(allowed, call.GetDeadline()-now-minRemainingTime)
-	return min(max(t.calls.reserve(now, 1, t.limit, callDelay), t.dataUnits.reserve(now, size/dataUnitSize, t.limit, maxLongDelay)), allowed)
+	if delay = min(delay, t.maxDelay, call.GetDeadline()-now-minRemainingTime); delay > 0 {
+		t.waitStarts[call] = now
+	}
+	return delay
 }
 
-// WaitForCopy delays a mutation, before it takes any lock, as ChangeTracker.LimitMutations asks.
-func (l *Link) WaitForCopy(call *fscall.Call) {
-	defer l.CheckClock()
+func (t *ChangeTracker) endWait(call *fscall.Call) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	delete(t.waitStarts, call)
+}
+
+// countLargeWriteUnits returns zero unless request is a write whose data comes in parts.
+func countLargeWriteUnits(request *protocol.Request) uint64 {
+	if request.StageID == 0 {
+		return 0
+	}
+	return min(request.Length, protocol.MaxWriteSize) / dataUnitSize
+}
+
+// BeginMutation delays a mutation, before it takes any lock, as ChangeTracker.LimitMutations asks. EndMutation must follow.
+func (l *Link) BeginMutation(call *fscall.Call) {
+	l.waitForCopy(call)
+	if unitCount := countLargeWriteUnits(call.Request); unitCount > 0 {
+		l.runningUnitCount.Add(int64(unitCount))
+	}
+	l.CheckClock()
+}
+
+// EndMutation follows the attempt that BeginMutation has preceded.
+func (l *Link) EndMutation(call *fscall.Call) {
+	if unitCount := countLargeWriteUnits(call.Request); unitCount > 0 {
+		l.runningUnitCount.Add(-int64(unitCount))
+	}
+}
+
+func (l *Link) waitForCopy(call *fscall.Call) {
 	var slowest *ChangeTracker
 	var delay time.Duration
-	for _, t := range l.listTrackers() {
+	trackers := l.listTrackers()
+	for _, t := range trackers {
 		if reserved := t.reserveDelay(call); reserved > delay {
 			slowest, delay = t, reserved
 		}
 	}
-	if slowest != nil {
-		call.BeforeClientWait()
-		defer call.ResumeWork()
-		select {
-		case <-time.After(delay):
-		case <-slowest.stopped:
-		case <-l.Lifecycle.Done():
-		}
+	if slowest == nil {
+		return
+	}
+	call.BeforeClientWait()
+	select {
+	case <-time.After(delay):
+	case <-slowest.stopped:
+	case <-l.Lifecycle.Done():
+	}
+	call.ResumeWork()
+	for _, t := range trackers {
+		t.endWait(call)
 	}
 }
 
@@ -145,6 +217,7 @@ func (l *Link) TrackChange(in *record.Intent, created protocol.FileID, position 
 		t.mu.Lock()
 		if t.changes.AddIntent(in, created); in.Op == protocol.OpWrite {
 			t.changes.Count += int(in.Length / dataUnitSize)
+			t.writtenUnitCount += in.Length / dataUnitSize
 		}
 		t.mu.Unlock()
 	}

@@ -26,19 +26,42 @@ func newTimedCall(request protocol.Request, deadline time.Duration) *fscall.Call
 }
 
 func TestMutationLimitSlowsLargeWritesAlone(t *testing.T) {
-	tracker, write := newLimitedTracker(), protocol.Request{Op: protocol.OpWrite, StageID: 1, Length: 50 << 20}
+	tracker, write := newLimitedTracker(), protocol.Request{Op: protocol.OpWrite, StageID: 1, Length: 25 << 20}
 	require.Zero(t, tracker.reserveDelay(newTimedCall(write, callTimeout)))
-	require.Equal(t, 2*time.Second, tracker.reserveDelay(newTimedCall(write, callTimeout)))
-	require.Equal(t, 20*time.Millisecond, tracker.reserveDelay(newTimedCall(protocol.Request{Op: protocol.OpUnlink}, callTimeout)))
-	require.Equal(t, maxCopyDelay, tracker.reserveDelay(newTimedCall(protocol.Request{Op: protocol.OpWrite, Data: make([]byte, 1<<20)}, callTimeout)))
+	require.Equal(t, time.Second, tracker.reserveDelay(newTimedCall(write, callTimeout)))
+	require.Equal(t, 30*time.Millisecond, tracker.reserveDelay(newTimedCall(protocol.Request{Op: protocol.OpUnlink}, callTimeout)))
+	require.Equal(t, MaxCopyDelay, tracker.reserveDelay(newTimedCall(protocol.Request{Op: protocol.OpWrite, Data: make([]byte, 1<<20)}, callTimeout)))
+	require.Equal(t, MaxCopyDelay, tracker.reserveDelay(newTimedCall(write, callTimeout)))
+}
+
+func TestPauseWaitsForLargeWritesAndHoldsNewOnes(t *testing.T) {
+	var now time.Duration
+	link := &Link{Clock: func() time.Duration { return now }, CheckClock: func() {}}
+	tracker, write := link.TrackChanges(), protocol.Request{Op: protocol.OpWrite, StageID: 1, Length: 1 << 30}
+	running, held := newTimedCall(write, time.Hour), newTimedCall(write, time.Hour)
+	link.BeginMutation(running)
+	require.False(t, tracker.PreparePause(time.Second))
+	require.Equal(t, MaxCopyDelay, tracker.reserveDelay(held))
+	require.Zero(t, tracker.reserveDelay(newTimedCall(protocol.Request{Op: protocol.OpUnlink}, time.Hour)))
+	now += time.Second
+	require.Equal(t, time.Second, tracker.GetLongestWait())
+	tracker.endWait(held)
+	require.Zero(t, tracker.GetLongestWait())
+
+	now += maxStalledDelay
+	require.True(t, tracker.PreparePause(time.Second), "a write that never ends must not prevent every pause")
+	require.False(t, tracker.PreparePause(time.Second))
+	link.EndMutation(running)
+	require.True(t, tracker.PreparePause(time.Second))
+	require.Zero(t, tracker.reserveDelay(held))
 }
 
 func TestMutationLimitKeepsCallsFarFromTheirDeadlines(t *testing.T) {
 	tracker, unlink := newLimitedTracker(), protocol.Request{Op: protocol.OpUnlink}
 	for range 4000 {
-		require.LessOrEqual(t, tracker.reserveDelay(newTimedCall(unlink, time.Hour)), maxCopyDelay)
+		require.LessOrEqual(t, tracker.reserveDelay(newTimedCall(unlink, time.Hour)), MaxCopyDelay)
 	}
-	require.Equal(t, maxCopyDelay/2, tracker.reserveDelay(newTimedCall(unlink, minRemainingTime+maxCopyDelay/2)))
+	require.Equal(t, MaxCopyDelay/2, tracker.reserveDelay(newTimedCall(unlink, minRemainingTime+MaxCopyDelay/2)))
 	require.Negative(t, tracker.reserveDelay(newTimedCall(unlink, time.Second)))
 }
 
@@ -48,5 +71,5 @@ func TestStalledCopyHoldsCallsForLonger(t *testing.T) {
 	for range 4000 {
 		delay = tracker.reserveDelay(newTimedCall(protocol.Request{Op: protocol.OpUnlink}, time.Hour))
 	}
-	require.Equal(t, maxLongDelay, delay)
+	require.Equal(t, maxStalledDelay, delay)
 }

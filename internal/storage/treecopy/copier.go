@@ -57,12 +57,14 @@ type Copier struct {
 	isIncremental bool
 	// The scan is limited in rate. Changes are not, or they could outrun the copy.
 	scan, changes queue
-	sweep         queue         // see reviewShortage; nothing else runs until it is empty
-	backlog       Changes       // changes that wait, merged, until the earlier ones have left their queue
-	fileLocks     keylock.Table // held from the read of a file to the end of its update
-	protections   sync.Map      // by file ID: the Protection to set at the round's end
-	projects      projectSurvey
-	dropped       sync.Map // the IDs of large files; see dropCachedData
+	sweep         queue   // see reviewShortage; nothing else runs until it is empty
+	backlog       Changes // changes that wait, merged, until the earlier ones have left their queue
+	// These are sums of Changes.Count: of those that have left the queue, that are in it, and in backlog.
+	copiedCount, copyingCount, backlogCount int
+	fileLocks                               keylock.Table // held from the read of a file to the end of its update
+	protections                             sync.Map      // by file ID: the Protection to set at the round's end
+	projects                                projectSurvey
+	dropped                                 sync.Map // the IDs of large files; see dropCachedData
 
 	mu             sync.Mutex                             // guards the names in the tree, and these fields
 	directoryTimes map[protocol.FileID]protocol.Timestamp // the source's mtimes of the visited directories
@@ -110,6 +112,7 @@ func NewCopier(t *Tree, options Options) (*Copier, error) {
 // taken changes after the previous round ended.
 func (c *Copier) RunRound(ctx context.Context, changes *Changes) error {
 	c.backlog.Merge(changes)
+	c.backlogCount += changes.Count
 	if err := c.sweep.run(ctx); err != nil || len(c.sweep.tasks) > 0 {
 		return err
 	}
@@ -118,13 +121,13 @@ func (c *Copier) RunRound(ctx context.Context, changes *Changes) error {
 	}
 	c.backlog.Merge(&c.postponed)
 	c.postponed = Changes{}
-	if err := c.changes.run(ctx); err != nil {
+	if err := c.copyChanges(ctx); err != nil {
 		return err
 	}
 	if len(c.changes.tasks) == 0 {
 		c.pushChanges(&c.changes, &c.backlog)
-		c.backlog = Changes{}
-		if err := c.changes.run(ctx); err != nil {
+		c.backlog, c.copyingCount, c.backlogCount = Changes{}, c.backlogCount, 0
+		if err := c.copyChanges(ctx); err != nil {
 			return err
 		}
 	}
@@ -136,6 +139,17 @@ func (c *Copier) RunRound(ctx context.Context, changes *Changes) error {
 	}
 	return cmp.Or(c.restoreDirectoryTimes(), c.restoreProtections(), c.reviewShortage(), c.OnStep("round-copied"))
 }
+
+func (c *Copier) copyChanges(ctx context.Context) error {
+	err := c.changes.run(ctx)
+	if len(c.changes.tasks) == 0 {
+		c.copiedCount, c.copyingCount = c.copiedCount+c.copyingCount, 0
+	}
+	return err
+}
+
+// CountChanges returns the sums of Changes.Count that the rounds have copied, and that they have begun to copy.
+func (c *Copier) CountChanges() (copiedCount, copyingCount int) { return c.copiedCount, c.copyingCount }
 
 // pushChanges schedules the names last. An update of a file that is still absent then costs nothing, and its creation copies it whole.
 func (c *Copier) pushChanges(q *queue, changes *Changes) {

@@ -39,7 +39,8 @@ func (v *Volume) Mutate(call *fscall.Call) error {
 		if request.Op == protocol.OpLock {
 			return v.coherence.ChangeLock(call)
 		}
-		v.link.WaitForCopy(call)
+		v.link.BeginMutation(call)
+		defer v.link.EndMutation(call)
 		noted := v.coherence.MakeChangeSet(call)
 		return v.committer.Execute(call, &noted, func(result session.Result) {
 			isAnswered, changes, lastPosition = true, noted, v.records.GetLastPosition()
