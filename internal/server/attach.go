@@ -5,14 +5,18 @@ import (
 	"sync"
 
 	"nelmark.example/nelfs/internal/cluster/config"
+	"nelmark.example/nelfs/internal/server/callqueue"
 	"nelmark.example/nelfs/internal/storage/volume"
 )
+
+// Limits on what one volume executes at a time. They also bound descriptors and threads.
+const maxReadCount, maxMutationCount = 256, 512
 
 // servedVolume is a volume and its limits, or the reason why it is not served.
 type servedVolume struct {
 	*volume.Volume
 	openErr          error
-	reads, mutations callQueue
+	reads, mutations callqueue.Queue
 	reasserts        tokens
 	caches           *cacheHub
 
@@ -25,9 +29,9 @@ type servedVolume struct {
 func (s *Server) Attach(name string, v *volume.Volume) {
 	served := &servedVolume{
 		Volume: v, connections: map[*connection]bool{}, mainConnections: map[connectionKey]*connection{},
-		reads: callQueue{capacity: maxReadCount}, mutations: callQueue{capacity: maxMutationCount}, reasserts: make(tokens, maxReassertCount),
+		reads: callqueue.Queue{Capacity: maxReadCount}, mutations: callqueue.Queue{Capacity: maxMutationCount}, reasserts: make(tokens, maxReassertCount),
 	}
-	served.reads.regulator = &depthRegulator{queue: &served.reads, done: v.Done(), readSectorCount: readProcessSectorCount}
+	served.reads.RegulateDepth(v.Done())
 	served.caches = newCacheHub(s, name, served)
 	s.replaceVolume(name, served)
 }

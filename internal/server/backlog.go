@@ -12,7 +12,7 @@ const maxBacklogSize = 128 << 10
 
 // backlog is the tasks of one connection that wait for a volume's token.
 type backlog struct {
-	mu        sync.Mutex // taken before callQueue.mu, and never held while blocking
+	mu        sync.Mutex // taken before callqueue.Queue.mu, and never held while blocking
 	tasks     map[*task]bool
 	size      int
 	hasShrunk chan struct{} // has room for one
@@ -33,8 +33,8 @@ func (t *task) enterQueue(owner fairqueue.Owner) (hasToken bool) {
 		return false
 	}
 	c.activeCalls.Add(1)
-	t.ticket.job = (*queuedTask)(t)
-	if t.queue.enter(&t.ticket, owner) {
+	t.ticket.Job = (*queuedTask)(t)
+	if t.queue.Enter(&t.ticket, owner) {
 		return true
 	}
 	if b.tasks == nil {
@@ -83,7 +83,7 @@ func (c *connection) cancelBacklog() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for t := range b.tasks {
-		if t.queue.cancel(&t.ticket) {
+		if t.queue.Cancel(&t.ticket) {
 			c.activeCalls.Done()
 		}
 	}

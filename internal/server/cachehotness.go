@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"nelmark.example/nelfs/internal/server/tuning"
 	"nelmark.example/nelfs/internal/wire/metrics"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -59,7 +60,7 @@ func (h *cacheHub) takeLoadSample() loadSample {
 	h.mu.Unlock()
 	return loadSample{
 		time: metrics.ReadClock(), totalLoad: callCount + h.validatedCount.Load() + readSize/bytesPerLoadUnit,
-		readerCount: h.volume.TakeReaderCount(), cpuCount: loopCount,
+		readerCount: h.volume.TakeReaderCount(), cpuCount: tuning.CPUCount,
 	}
 }
 

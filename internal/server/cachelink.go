@@ -147,7 +147,7 @@ func (l *cacheLink) startJob(owner fairqueue.Owner, bulkTokens tokens, replySize
 			l.sendLimiter.NoteOutput()
 		}
 		l.stream.WaitForSpace()
-		if release, hasToken := l.hub.volume.reads.acquire(l.ctx, owner); hasToken {
+		if release, hasToken := l.hub.volume.reads.Acquire(l.ctx, owner); hasToken {
 			job.releaseVolumeToken = release
 			growStack(0)
 			execute(job)

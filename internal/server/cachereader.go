@@ -104,7 +104,7 @@ func (l *cacheLink) readRequest() error {
 	}
 	l.request, l.postponedCount = request, 0
 	l.lastHeard.Store(int64(metrics.ReadClock()))
-	l.hub.server.load.requestCount.Add(1)
+	l.hub.server.tuner.AddLoad(1, 0)
 	return nil
 }
 

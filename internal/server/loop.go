@@ -78,9 +78,7 @@ func (p *processor) ProcessBatch(poller *eventloop.Poller, sockets []*eventloop.
 
 func (p *processor) executeBatch(poller *eventloop.Poller) (job eventloop.Job, expectsInput bool) {
 	if p.uncountedRequestCount += len(p.frames); p.uncountedRequestCount >= requestCountStep {
-		load := &p.executor.server.load
-		load.requestCount.Add(uint64(p.uncountedRequestCount))
-		load.jobCount.Add(uint64(p.uncountedJobCount))
+		p.executor.server.tuner.AddLoad(p.uncountedRequestCount, p.uncountedJobCount)
 		p.uncountedRequestCount, p.uncountedJobCount = 0, 0
 	}
 	arrival := metrics.ReadClock()
@@ -97,7 +95,7 @@ func (p *processor) executeBatch(poller *eventloop.Poller) (job eventloop.Job, e
 	}
 	isAlone := len(p.turns) == 1
 	clear(p.turns)
-	isReadBound := p.executor.server.isReadBound.Load()
+	isReadBound := p.executor.server.tuner.IsReadBound()
 	expectsInput = expectsInput || isReadBound
 	isSaturated := (p.lastJob != nil || expectsInput) && rpc.IsSaturated()
 	// A busy loop keeps its goroutine, whose successor might wait for a CPU.
@@ -154,7 +152,7 @@ func (p *processor) receiveBatch(poller *eventloop.Poller, sockets []*eventloop.
 		p.receiveTurn(poller, p.ready.Take().Value)
 	}
 	// One mount's secondary connections are too few for a long queue.
-	if readyCount, _ := p.ready.GetCounts(); readyCount >= eventloop.MaxEventCount && p.executor.server.socketCount.Load() > 2*protocol.MaxSecondaryCount {
+	if readyCount, _ := p.ready.GetCounts(); readyCount >= eventloop.MaxEventCount && p.executor.server.acceptor.GetSocketCount() > 2*protocol.MaxSecondaryCount {
 		rpc.ReportBacklog()
 	}
 }

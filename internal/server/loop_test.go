@@ -222,3 +222,9 @@ func TestTurnsAreShortWhileManyConnectionsWait(t *testing.T) {
 	require.Equal(t, maxTurnFrameCount, frameCounts[0])
 	require.Equal(t, maxTurnFrameCount/2, frameCounts[clientCount-1])
 }
+
+// The list names private fields of crypto/tls and of this project. A renamed one would only cost speed.
+func TestPrefetchedFieldsExist(t *testing.T) {
+	c, _ := startFixture(t, "tmpfs").connectTLS()
+	require.Zero(t, c.main.stream.Prefetched.UnresolvedCount)
+}

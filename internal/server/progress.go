@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"nelmark.example/nelfs/internal/server/acceptor"
 	"nelmark.example/nelfs/internal/wire/metrics"
 	"nelmark.example/nelfs/internal/wire/protocol"
 	"nelmark.example/nelfs/internal/wire/rpc"
@@ -16,9 +17,6 @@ import (
 const (
 	minReportInterval     = 500 * time.Millisecond
 	blockedReportInterval = time.Second
-	// maxProgressAge is how long queue notices outlast a volume's progress. A call
-	// on a hung disk fails that much later than on an established connection.
-	maxProgressAge = 4 * time.Second
 )
 
 // enqueueProgressReport does nothing if a report is more recent than
@@ -56,7 +54,7 @@ func (s *Server) noteQueuedClient() (isProgressing bool) {
 		served.SlowLeases()
 		if progressTime, isServing := served.ReadProgressTime(); isServing {
 			isProgressing = true
-			hasStalledVolume = hasStalledVolume || served.ReadClock()-progressTime > maxProgressAge
+			hasStalledVolume = hasStalledVolume || served.ReadClock()-progressTime > acceptor.MaxProgressAge
 		}
 	}
 	return isProgressing && !hasStalledVolume

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"nelmark.example/nelfs/internal/server/acceptor"
 	"nelmark.example/nelfs/internal/storage/volume"
 	"nelmark.example/nelfs/internal/wire/protocol"
 	"nelmark.example/nelfs/internal/wire/rpc"
@@ -38,7 +39,7 @@ func TestHungDiskStopsQueueNotices(t *testing.T) {
 				err = c.Read(new(protocol.Reply))
 			}
 		}()
-		require.False(t, waitInQueue(s, maxProgressAge+rpc.NoticeInterval))
+		require.False(t, waitInQueue(s, acceptor.MaxProgressAge+rpc.NoticeInterval))
 		require.True(t, waitInQueue(s, hangTime))
 		s.Detach("volume", nil)
 		require.False(t, s.noteQueuedClient(), "the server has no volume")

@@ -46,7 +46,7 @@ func (s *Server) keepsSecondaries() bool {
 	budget, now := &s.secondaries, int64(metrics.ReadClock())
 	if now >= budget.nextCheck.Load() {
 		budget.nextCheck.Store(now + int64(loadCheckInterval))
-		if s.socketCount.Load() > readConnectionLimit()/8*7 || rpc.IsOverloaded() {
+		if s.acceptor.IsNearLimit() || rpc.IsOverloaded() {
 			budget.startPause()
 		}
 	}

@@ -8,16 +8,15 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"net"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"nelmark.example/nelfs/internal/cluster/config"
+	"nelmark.example/nelfs/internal/server/acceptor"
+	"nelmark.example/nelfs/internal/server/tuning"
 	"nelmark.example/nelfs/internal/state/identity"
 	"nelmark.example/nelfs/internal/storage/volume"
 	"nelmark.example/nelfs/internal/wire/eventloop"
@@ -25,9 +24,8 @@ import (
 )
 
 const (
-	maxReassertCount  = 2 // that one volume executes at a time
-	handshakeTimeout  = rpc.HandshakeTimeout
-	acceptRetryPeriod = 50 * time.Millisecond
+	maxReassertCount = 2 // that one volume executes at a time
+	handshakeTimeout = rpc.HandshakeTimeout
 )
 
 // Options configure a Server.
@@ -59,19 +57,16 @@ type tokens chan struct{}
 
 // Server serves volumes.
 type Server struct {
-	recovery recoveryState
-	options  Options
-	owned    []*volume.Volume // those of Options.Volumes
-	ctx      context.Context  // ends at Close, or once every owned volume has stopped
-	cancel   context.CancelCauseFunc
+	options Options
+	owned   []*volume.Volume // those of Options.Volumes
+	ctx     context.Context  // ends at Close, or once every owned volume has stopped
+	cancel  context.CancelCauseFunc
 
-	acceptCount            atomic.Uint64
-	socketCount            atomic.Int64 // running calls of serveTLS
+	acceptor               *acceptor.Acceptor
 	waitingDescriptorCount atomic.Int64 // see task.exchangeToken
 	loops                  *eventloop.Group
 	streamExecutors        sync.Pool // see tryAnswerOnStream
-	load                   loadCounters
-	isReadBound            atomic.Bool // see minReadBoundRate
+	tuner                  tuning.Tuner
 	secondaries            secondaryBudget
 
 	// mu guards volumes and findRights, and orders each WaitGroup's Add before its Wait.
@@ -88,8 +83,11 @@ var errClosed = errors.New("the server is closed")
 func New(options Options) (*Server, error) {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	s := &Server{options: options, volumes: map[string]*servedVolume{}, findRights: options.findDefaultRights}
-	s.loops = eventloop.NewGroup(loopCount, s.newProcessor)
+	s.loops = eventloop.NewGroup(tuning.CPUCount, s.newProcessor)
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
+	s.acceptor = acceptor.New(s.ctx, acceptor.Options{
+		Logger: options.Logger, Ready: options.Ready, NoteQueuedClient: s.noteQueuedClient, HasServedVolume: func() bool { return len(s.ListVolumes()) > 0 },
+	})
 	var runningCount atomic.Int64
 	runningCount.Store(int64(len(options.Volumes)))
 	onStop := func(name string, cause error) {
@@ -124,53 +122,24 @@ func New(options Options) (*Server, error) {
 // to its entry in handlers, and any other is a client's. Serve returns nil after
 // Close, and otherwise the cause.
 func (s *Server) Serve(listener net.Listener, config *tls.Config, handlers map[string]Handler) error {
-	defer context.AfterFunc(s.ctx, func() { _ = listener.Close() })()
-	var nextLimitLog time.Time
-	for {
-		s.waitForConnectionSlot(&nextLimitLog)
-		socket, err := listener.Accept()
-		switch cause := context.Cause(s.ctx); {
-		case err == nil:
-			s.socketCount.Add(1)
-			go s.serveTLS(tls.Server(rpc.WrapSocket(socket), config), s.acceptCount.Add(1), handlers)
-		case errors.Is(cause, errClosed):
-			return nil
-		case cause != nil:
-			return cause
-		case errors.Is(err, unix.EMFILE), errors.Is(err, unix.ENFILE), errors.Is(err, unix.ENOBUFS), errors.Is(err, unix.ENOMEM):
-			s.options.Logger.Error("cannot accept a connection", "error", err, "remedy", "raise the server's LimitNOFILE, or free memory")
-			time.Sleep(acceptRetryPeriod)
-		default:
-			return err
+	err := s.acceptor.Serve(listener, config, func(socket net.Conn, host, protocol string, acceptNumber uint64) {
+		if protocol == "" || handlers[protocol] != nil {
+			s.serveAccepted(socket, host, acceptNumber, handlers[protocol])
+		} else {
+			_ = socket.Close()
 		}
+	})
+	if errors.Is(err, errClosed) {
+		return nil
 	}
+	return err
 }
 
-func (s *Server) serveTLS(socket *tls.Conn, acceptNumber uint64, handlers map[string]Handler) {
-	defer s.socketCount.Add(-1)
-	// A deadline, since rpc.AdmitHandshake suspends it in the queue. Setting one fails only after Close.
-	_ = socket.SetDeadline(time.Now().Add(handshakeTimeout))
-	takesNotices := false // the handshake calls the check only for such a client
-	err := socket.HandshakeContext(rpc.WithHoldCheck(rpc.WithProgressCheck(s.ctx, s.noteQueuedClient), func() (isHeld, isProgressing bool) {
-		takesNotices = true
-		return s.checkRecovery()
-	}))
-	_ = socket.SetDeadline(time.Time{})
-	if err == nil && !s.waitUntilReady(takesNotices) {
-		err = io.EOF
-	}
-	state := socket.ConnectionState()
-	switch {
-	case errors.Is(err, io.EOF), errors.Is(err, unix.ECONNRESET), s.ctx.Err() != nil: // A client abandons its attempt once another server has answered.
-	case err != nil || len(state.PeerCertificates) == 0:
-		s.options.Logger.Warn("refused a connection without a valid certificate", "address", socket.RemoteAddr().String(), "error", err,
-			"remedy", "if that host belongs to the cluster, run `nelfs doctor` on it")
-	case state.NegotiatedProtocol == "" || handlers[state.NegotiatedProtocol] != nil:
-		s.serveAccepted(socket, state.PeerCertificates[0].Subject.CommonName, acceptNumber, handlers[state.NegotiatedProtocol])
-		return
-	}
-	_ = socket.Close()
-}
+// BeginRecovery is acceptor.Acceptor.BeginRecovery.
+func (s *Server) BeginRecovery() (noteStep, end func()) { return s.acceptor.BeginRecovery() }
+
+// TuneRuntime adapts Go's collector and scheduler to the load of s, until ctx ends. It is for a process that only serves.
+func (s *Server) TuneRuntime(ctx context.Context) { go s.tuner.Run(ctx) }
 
 // ServeConnection serves a stream whose peer is known to be host, until it ends.
 func (s *Server) ServeConnection(socket net.Conn, host string) {
@@ -179,7 +148,7 @@ func (s *Server) ServeConnection(socket net.Conn, host string) {
 
 // ServeAdmitted is ServeConnection for a stream that handler, unless it is nil, serves first.
 func (s *Server) ServeAdmitted(socket net.Conn, host string, handler Handler) {
-	s.serveAccepted(socket, host, s.acceptCount.Add(1), handler)
+	s.serveAccepted(socket, host, s.acceptor.TakeAcceptNumber(), handler)
 }
 
 func (s *Server) serveAccepted(socket net.Conn, host string, acceptNumber uint64, handler Handler) {

@@ -4,6 +4,10 @@ import (
 	"bytes"
 	"time"
 
+	"nelmark.example/nelfs/internal/server/acceptor"
+	"nelmark.example/nelfs/internal/server/auth"
+	"nelmark.example/nelfs/internal/server/callqueue"
+	"nelmark.example/nelfs/internal/server/fairqueue"
 	"nelmark.example/nelfs/internal/storage/volume"
 	"nelmark.example/nelfs/internal/wire/metrics"
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -30,8 +34,8 @@ type task struct {
 	searchedDirectory protocol.FileID // for the call
 	size              int             // in a backlog
 
-	queue           *callQueue
-	ticket          ticket
+	queue           *callqueue.Queue
+	ticket          callqueue.Ticket
 	hasLeftQueue    bool
 	isBulk          bool  // it has a bulk token
 	descriptorCount int64 // its share of Server.waitingDescriptorCount
@@ -144,7 +148,7 @@ func (t *task) executeWithLocks() {
 // releaseToken precedes anything that a client can delay.
 func (t *task) releaseToken() {
 	if !t.hasLeftQueue {
-		t.queue.leave(&t.ticket)
+		t.queue.Leave(&t.ticket)
 		t.hasLeftQueue = true
 	}
 }
@@ -153,7 +157,7 @@ func (t *task) releaseToken() {
 // tokens, a volume completes maxMutationCount mutations for each round trip to its standby.
 func (t *task) exchangeToken(descriptorCount int) {
 	server, count := t.connection.server, int64(descriptorCount)
-	if server.waitingDescriptorCount.Add(count) > getWaitingDescriptorLimit() {
+	if server.waitingDescriptorCount.Add(count) > acceptor.GetWaitingDescriptorLimit() {
 		server.waitingDescriptorCount.Add(-count)
 		return
 	}
@@ -173,4 +177,10 @@ func (t *task) prepareToWait() {
 	t.releaseToken()
 	t.releaseBulkToken()
 	t.call.EndWork()
+}
+
+// getOwner returns whose share request counts toward. A host may claim any user here, as it may for the call itself.
+func (c *connection) getOwner(request *protocol.Request) fairqueue.Owner {
+	claimed, _ := auth.FindClaim(request, true)
+	return fairqueue.Owner{UID: claimed.UID, Host: c.hostKey}
 }

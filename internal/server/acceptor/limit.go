@@ -1,4 +1,4 @@
-package server
+package acceptor
 
 import (
 	"sync"
@@ -26,20 +26,23 @@ func readConnectionLimit() int64 {
 	return total - reserve
 }
 
-// getWaitingDescriptorLimit returns the part of the reserve for the mutations of all volumes that wait for a standby without a token.
-var getWaitingDescriptorLimit = sync.OnceValue(func() int64 {
+// IsNearLimit reports whether the connections have seven eighths of their descriptors.
+func (a *Acceptor) IsNearLimit() bool { return a.socketCount.Load() > readConnectionLimit()/8*7 }
+
+// GetWaitingDescriptorLimit returns the part of the reserve for the mutations of all volumes that wait for a standby without a token.
+var GetWaitingDescriptorLimit = sync.OnceValue(func() int64 {
 	_, reserve := readDescriptorLimit()
 	return reserve / 2
 })
 
 // waitForConnectionSlot leaves new connections in the kernel's accept queue while
 // they would take descriptors that calls need. nextLog belongs to the caller's loop.
-func (s *Server) waitForConnectionSlot(nextLog *time.Time) {
-	for s.socketCount.Load() >= readConnectionLimit() && s.ctx.Err() == nil {
+func (a *Acceptor) waitForConnectionSlot(nextLog *time.Time) {
+	for a.socketCount.Load() >= readConnectionLimit() && a.ctx.Err() == nil {
 		if time.Now().After(*nextLog) {
 			*nextLog = time.Now().Add(limitLogInterval)
-			s.options.Logger.Error("new connections wait, since the others take all descriptors that calls do not need",
-				"connection_count", s.socketCount.Load(), "remedy", "raise the server's LimitNOFILE")
+			a.options.Logger.Error("new connections wait, since the others take all descriptors that calls do not need",
+				"connection_count", a.socketCount.Load(), "remedy", "raise the server's LimitNOFILE")
 		}
 		time.Sleep(acceptRetryPeriod)
 	}

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"context"
 	"runtime"
 	"testing"
 	"time"
@@ -16,7 +15,7 @@ import (
 // sendBlockedLookups returns once the server has admitted count more lookups of filePath, whose name is locked.
 func (c *testClient) sendBlockedLookups(count int) {
 	countCalls := func() int {
-		waitingCount, runningCount := c.main.volume.reads.getCounts()
+		waitingCount, runningCount := c.main.volume.reads.GetCounts()
 		return waitingCount + runningCount
 	}
 	expectedCount := countCalls() + count
@@ -78,7 +77,7 @@ func TestWaitingCallsEndWithTheirConnection(t *testing.T) {
 		defer f.server.mu.Unlock()
 		return !second.main.volume.connections[second.main]
 	}, testTimeout, time.Millisecond)
-	waitingCount, runningCount := first.main.volume.reads.getCounts()
+	waitingCount, runningCount := first.main.volume.reads.GetCounts()
 	require.Equal(t, protocol.MaxCallCount, waitingCount+runningCount)
 }
 
@@ -88,8 +87,8 @@ func TestLargeWaitingCallLeavesLaterOnesInTheSocket(t *testing.T) {
 	writer.Close()
 	c, _ := f.connectTLS()
 	queue := &c.main.volume.mutations
-	queue.capacity = 1
-	release, _ := queue.acquire(t.Context(), fairqueue.Owner{})
+	queue.Capacity = 1
+	release, _ := queue.Acquire(t.Context(), fairqueue.Owner{})
 	write.Data = make([]byte, maxBacklogSize)
 	for write.Slot = 0; write.Slot < 3; write.Slot++ {
 		c.Enqueue(c.prepareRequest(write))
@@ -97,26 +96,10 @@ func TestLargeWaitingCallLeavesLaterOnesInTheSocket(t *testing.T) {
 	go c.Flush()
 	require.Eventually(t, c.main.isReaderBlocked.Load, testTimeout, time.Millisecond)
 	require.Equal(t, protocol.StatusProgress, c.readReply().Status)
-	waitingCount, _ := queue.getCounts()
+	waitingCount, _ := queue.GetCounts()
 	require.Equal(t, 1, waitingCount)
 	release()
 	for range 3 {
 		require.NoError(t, c.readAnswer().GetError())
 	}
-}
-
-func TestAcquireEndsWithItsContext(t *testing.T) {
-	queue := callQueue{capacity: 1}
-	ctx, cancel := context.WithCancel(t.Context())
-	cancel()
-	release, hasToken := queue.acquire(ctx, fairqueue.Owner{})
-	require.True(t, hasToken)
-	_, hasToken = queue.acquire(ctx, fairqueue.Owner{})
-	require.False(t, hasToken)
-	time.AfterFunc(time.Millisecond, release)
-	_, hasToken = queue.acquire(t.Context(), fairqueue.Owner{})
-	require.True(t, hasToken)
-	release()
-	waitingCount, runningCount := queue.getCounts()
-	require.Equal(t, []int{0, 1}, []int{waitingCount, runningCount})
 }

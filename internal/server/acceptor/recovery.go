@@ -1,4 +1,4 @@
-package server
+package acceptor
 
 import (
 	"sync"
@@ -25,8 +25,8 @@ type recoveryState struct {
 }
 
 // BeginRecovery says that a volume is being opened, until end is called. noteStep reports progress, and never blocks.
-func (s *Server) BeginRecovery() (noteStep, end func()) {
-	r := &s.recovery
+func (a *Acceptor) BeginRecovery() (noteStep, end func()) {
+	r := &a.recovery
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.runningCount++; r.runningCount == 1 {
@@ -72,44 +72,40 @@ func (r *recoveryState) getLongSignal() <-chan struct{} {
 }
 
 // checkRecovery implements rpc.HoldCheck.
-func (s *Server) checkRecovery() (isHeld, isProgressing bool) {
-	r := &s.recovery
+func (a *Acceptor) checkRecovery() (isHeld, isProgressing bool) {
+	r := &a.recovery
 	r.mu.Lock()
-	isHeld, isProgressing = r.hasBeenLong, metrics.ReadClock()-r.lastStep < maxProgressAge
-	if r.mu.Unlock(); !isHeld || !s.isReady() {
+	isHeld, isProgressing = r.hasBeenLong, metrics.ReadClock()-r.lastStep < MaxProgressAge
+	if r.mu.Unlock(); !isHeld || !a.isReady() {
 		return isHeld, isProgressing
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, served := range s.volumes {
-		if served.Volume != nil && served.Err() == nil { // the handshake does not name its volume
-			return false, false
-		}
+	if a.options.HasServedVolume() { // the handshake does not name its volume
+		return false, false
 	}
 	return true, isProgressing
 }
 
-func (s *Server) isReady() bool {
+func (a *Acceptor) isReady() bool {
 	select {
-	case <-s.options.Ready:
+	case <-a.options.Ready:
 		return true
 	default:
-		return s.options.Ready == nil
+		return a.options.Ready == nil
 	}
 }
 
 // waitUntilReady follows a handshake. It returns false if a client that takes notices is to dial again, since none can follow a handshake.
-func (s *Server) waitUntilReady(takesNotices bool) bool {
-	if s.isReady() {
+func (a *Acceptor) waitUntilReady(takesNotices bool) bool {
+	if a.isReady() {
 		return true
 	}
 	var isLong <-chan struct{}
 	if takesNotices {
-		isLong = s.recovery.getLongSignal()
+		isLong = a.recovery.getLongSignal()
 	}
 	select {
-	case <-s.options.Ready:
-	case <-s.ctx.Done():
+	case <-a.options.Ready:
+	case <-a.ctx.Done():
 	case <-isLong:
 		return false
 	}

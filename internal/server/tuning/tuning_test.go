@@ -1,4 +1,4 @@
-package server
+package tuning
 
 import (
 	"testing"
@@ -21,10 +21,4 @@ func TestServerIsReadBoundOnlyUnderManyRequestsWithFewJobs(t *testing.T) {
 		require.Equal(t, test.begins, isReadBound(test.requestRate, test.jobRate, false), "%+v", test)
 		require.Equal(t, test.continues, isReadBound(test.requestRate, test.jobRate, true), "%+v", test)
 	}
-}
-
-// The list names private fields of crypto/tls and of this project. A renamed one would only cost speed.
-func TestPrefetchedFieldsExist(t *testing.T) {
-	c, _ := startFixture(t, "tmpfs").connectTLS()
-	require.Zero(t, c.main.stream.Prefetched.UnresolvedCount)
 }

@@ -1,4 +1,4 @@
-package server
+package callqueue
 
 import (
 	"context"
@@ -19,8 +19,8 @@ const simulatedReadTime = 5 * time.Millisecond
 
 // simulatedDisk serves reads in order, several at a time, in the fake time of a synctest bubble.
 type simulatedDisk struct {
-	queue     callQueue
-	channels  tokens
+	queue     Queue
+	channels  chan struct{}
 	readCount atomic.Int64
 	isCached  bool // its reads take as long, and transfer nothing
 	callers   sync.WaitGroup
@@ -29,7 +29,7 @@ type simulatedDisk struct {
 func runWithSimulatedDisk(t *testing.T, channelCount int, test func(context.Context, *simulatedDisk)) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
-		d := &simulatedDisk{queue: callQueue{capacity: maxReadCount}, channels: make(tokens, channelCount)}
+		d := &simulatedDisk{queue: Queue{Capacity: 256}, channels: make(chan struct{}, channelCount)}
 		d.queue.regulator = &depthRegulator{queue: &d.queue, done: ctx.Done(), readSectorCount: func() int64 {
 			if d.isCached {
 				return 0
@@ -43,7 +43,7 @@ func runWithSimulatedDisk(t *testing.T, channelCount int, test func(context.Cont
 }
 
 func (d *simulatedDisk) read(ctx context.Context, owner fairqueue.Owner) {
-	if release, hasToken := d.queue.acquire(ctx, owner); hasToken {
+	if release, hasToken := d.queue.Acquire(ctx, owner); hasToken {
 		defer release()
 		d.channels <- struct{}{}
 		time.Sleep(simulatedReadTime)
@@ -94,7 +94,7 @@ func TestCallsThatReadNoDiskHaveNoDepthLimit(t *testing.T) {
 		d.startFlood(ctx, 1, 100)
 		for range 50 {
 			time.Sleep(101 * time.Millisecond)
-			waitingCount, _ := d.queue.getCounts()
+			waitingCount, _ := d.queue.GetCounts()
 			require.Zero(t, waitingCount)
 		}
 	})
@@ -104,11 +104,11 @@ func TestBlockedCallsEndTheDepthLimit(t *testing.T) {
 	runWithSimulatedDisk(t, 4, func(ctx context.Context, d *simulatedDisk) {
 		d.startFlood(ctx, 1, 50)
 		time.Sleep(5 * time.Second)
-		waitingCount, _ := d.queue.getCounts()
+		waitingCount, _ := d.queue.GetCounts()
 		require.Positive(t, waitingCount)
 		start := time.Now()
 		for range 50 {
-			_, hasToken := d.queue.acquire(ctx, fairqueue.Owner{UID: 1, Host: unique.Make("0")})
+			_, hasToken := d.queue.Acquire(ctx, fairqueue.Owner{UID: 1, Host: unique.Make("0")})
 			require.True(t, hasToken)
 		}
 		require.Less(t, time.Since(start), 5*maxSampleTime)
@@ -135,7 +135,7 @@ func TestBurstOfFastCallsDoesNotEndTheSearch(t *testing.T) {
 			time.Sleep(burstTime)
 			d.queue.regulator.slowCallCount.Add(minSampleCount)
 			time.Sleep(4 * time.Second)
-			_, runningCount := d.queue.getCounts()
+			_, runningCount := d.queue.GetCounts()
 			require.LessOrEqual(t, runningCount, 2*channelCount, "burst at %v", burstTime)
 		})
 	}

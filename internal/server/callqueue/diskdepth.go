@@ -1,4 +1,4 @@
-package server
+package callqueue
 
 import (
 	"slices"
@@ -9,7 +9,7 @@ import (
 )
 
 // A disk serves its queue in order, so one user's 200 reads would delay everybody's next read or flush by 200. They wait in
-// the callQueue instead: each user may run only as many as keep the disk at its limit. That depth differs between
+// the Queue instead: each user may run only as many as keep the disk at its limit. That depth differs between
 // disks and changes with their load, so it is searched for while the disk is busy. See journal/fair-shares.md.
 
 const (
@@ -27,15 +27,20 @@ const (
 	depthHoldTime = 5 * time.Second
 )
 
-// depthRegulator sets the limit for each user of a callQueue. It has a goroutine only while many calls run.
+// depthRegulator sets the limit for each user of a Queue. It has a goroutine only while many calls run.
 type depthRegulator struct {
-	queue *callQueue
+	queue *Queue
 	done  <-chan struct{}
 	// readSectorCount returns how much the process has read from all disks.
 	readSectorCount func() int64
 
 	isRunning     atomic.Bool
 	slowCallCount atomic.Int64 // that have finished after minDiskWait
+}
+
+// RegulateDepth makes q search for the depth of the disk, until done is closed. It precedes any other use of q.
+func (q *Queue) RegulateDepth(done <-chan struct{}) {
+	q.regulator = &depthRegulator{queue: q, done: done, readSectorCount: readProcessSectorCount}
 }
 
 func readProcessSectorCount() int64 {
@@ -61,7 +66,7 @@ func (r *depthRegulator) run() {
 	defer r.isRunning.Store(false)
 	defer r.queue.setUserLimit(0)
 	rate := r.measureRate(0)
-	_, depth := r.queue.getCounts()
+	_, depth := r.queue.GetCounts()
 	for isNeeded := rate > 0 && depth >= minDepth; isNeeded; isNeeded = r.holdDepth(depth, rate) {
 		depth, rate = r.searchDepth(depth)
 	}
@@ -72,7 +77,7 @@ func (r *depthRegulator) holdDepth(depth int, rate float64) bool {
 	userLimit := depth
 	for end := time.Now().Add(depthHoldTime); time.Now().Before(end); {
 		isSteady := r.measureRate(userLimit) > rate/2 // calls that wait for a lock, and not for the disk, can fill a user's limit
-		waitingCount, runningCount := r.queue.getCounts()
+		waitingCount, runningCount := r.queue.GetCounts()
 		if !isSteady || userLimit == 0 && runningCount > 2*depth {
 			return false
 		}
@@ -94,7 +99,7 @@ func (r *depthRegulator) searchDepth(depth int) (_ int, rate float64) {
 			failureCount++
 		}
 	}
-	for rate = r.measureMedianRate(depth); depth*3/2 <= r.queue.capacity; depth = depth * 3 / 2 {
+	for rate = r.measureMedianRate(depth); depth*3/2 <= r.queue.Capacity; depth = depth * 3 / 2 {
 		deeperRate := r.measureMedianRate(depth * 3 / 2)
 		if rate >= minRateShare*deeperRate {
 			break

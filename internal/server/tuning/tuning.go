@@ -1,4 +1,5 @@
-package server
+// Package tuning adapts Go's collector and scheduler to a server's load.
+package tuning
 
 import (
 	"context"
@@ -15,8 +16,8 @@ import (
 	"nelmark.example/nelfs/internal/sys/blocking"
 )
 
-// loopCount is the CPUs that the process may use.
-var loopCount = runtime.GOMAXPROCS(0)
+// CPUCount is the CPUs that the process may use, and so its event loops.
+var CPUCount = runtime.GOMAXPROCS(0)
 
 // Calls queue while the collector marks, so a p99 needs that to take well under 1% of the time. The
 // heap may therefore grow between collections by an amount that follows the rate of requests.
@@ -32,31 +33,39 @@ const (
 // instead of sleeping. With more jobs, the kernel would preempt lock holders on those Ps. See journal/tail-latency.md.
 const minReadBoundRate, minRequestsPerJob = 6000, 32
 
-// loadCounters are what the loops have received and started in the current second.
-type loadCounters struct {
+// Tuner is the load of one server. Its zero value is ready.
+type Tuner struct {
+	isReadBound            atomic.Bool
 	_                      cpu.CacheLinePad
-	requestCount, jobCount atomic.Uint64
+	requestCount, jobCount atomic.Uint64 // in the current second
 	_                      cpu.CacheLinePad
 }
 
-// TuneRuntime adapts Go's collector and scheduler to the load of s, until ctx ends. It is for a process that only serves.
-func (s *Server) TuneRuntime(ctx context.Context) {
-	go growDescriptorTable()
-	go func() {
-		percent := minGCPercent
-		for ticks := time.Tick(time.Second); ; {
-			select {
-			case <-ticks:
-			case <-ctx.Done():
-				return
-			}
-			requestRate, jobRate := s.load.requestCount.Swap(0), s.load.jobCount.Swap(0)
-			if os.Getenv("GOGC") == "" {
-				percent = paceCollector(requestRate, percent)
-			}
-			s.setReadBound(isReadBound(requestRate/uint64(loopCount), jobRate/uint64(loopCount), s.isReadBound.Load()))
+// AddLoad counts requests that loops have received, and the goroutines that they have started for those.
+func (t *Tuner) AddLoad(requestCount, jobCount int) {
+	t.requestCount.Add(uint64(requestCount))
+	t.jobCount.Add(uint64(jobCount))
+}
+
+// IsReadBound reports whether the server is; see minReadBoundRate.
+func (t *Tuner) IsReadBound() bool { return t.isReadBound.Load() }
+
+// Run changes the settings of the whole process, until ctx ends.
+func (t *Tuner) Run(ctx context.Context) {
+	growDescriptorTable()
+	percent := minGCPercent
+	for ticks := time.Tick(time.Second); ; {
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+			return
 		}
-	}()
+		requestRate, jobRate := t.requestCount.Swap(0), t.jobCount.Swap(0)
+		if os.Getenv("GOGC") == "" {
+			percent = paceCollector(requestRate, percent)
+		}
+		t.setReadBound(isReadBound(requestRate/uint64(CPUCount), jobRate/uint64(CPUCount), t.IsReadBound()))
+	}
 }
 
 // growDescriptorTable makes room for thousands of clients in one step. Each time that the kernel doubles the table
@@ -76,12 +85,12 @@ func isReadBound(requestRate, jobRate uint64, wasReadBound bool) bool {
 	return requestRate >= max(minReadBoundRate, minRequestsPerJob*jobRate)
 }
 
-func (s *Server) setReadBound(isReadBound bool) {
-	switch wasReadBound := s.isReadBound.Swap(isReadBound); {
+func (t *Tuner) setReadBound(isReadBound bool) {
+	switch wasReadBound := t.isReadBound.Swap(isReadBound); {
 	case isReadBound && !wasReadBound:
-		blocking.SetProcessorCount(2 * loopCount)
+		blocking.SetProcessorCount(2 * CPUCount)
 	case wasReadBound && !isReadBound:
-		blocking.SetProcessorCount(loopCount)
+		blocking.SetProcessorCount(CPUCount)
 	}
 }
 
