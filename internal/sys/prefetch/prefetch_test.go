@@ -5,6 +5,8 @@ import (
 	"unsafe"
 
 	"github.com/stretchr/testify/require"
+
+	_ "nelmark.example/nelfs/internal/sys/stoptimer"
 )
 
 func TestAddFollowsUnexportedFields(t *testing.T) {
