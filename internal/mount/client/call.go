@@ -2,7 +2,6 @@ package client
 
 import (
 	"bytes"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -21,10 +20,6 @@ import (
 const (
 	// maxClockRatePercent is how much slower than the client's the server's clock may run.
 	maxClockRatePercent = 5
-	// spinTimeout is how long a caller polls for its reply before it sleeps,
-	// unless the last maxSlowCount calls of its kind took longer.
-	spinTimeout  = 1500 * time.Microsecond
-	maxSlowCount = 4
 )
 
 // call is a request that has not been answered. Client.mu guards its fields.
@@ -121,19 +116,17 @@ func (c *Client) transmitCall(pending *call, start expiry.Start) (*protocol.Repl
 	}
 	isDone := func() bool { return signalchan.IsClosed(pending.done) }
 	if connection, direct, route := c.startCall(pending); connection != nil {
-		start, slowCount, pollTime := time.Now(), connection.getSlowCount(request.Op), time.Duration(0)
-		if slowCount.Load() < maxSlowCount {
-			pollTime = spinTimeout
-		}
+		start, latencies := time.Now(), connection.getLatencies(request.Op)
+		pollTime := latencies.polling.getWaitTime(spinTimeout)
 		switch {
 		case direct != nil:
 			c.exchangeDirectly(connection, direct, pending, pollTime)
 		case route != nil:
 			route.Await(pollTime, pending.done)
 		default:
-			connection.receiver.WaitUntil(pollTime, directWaitTime, isDone)
+			connection.receiver.WaitUntil(pollTime, latencies.sleeping.getWaitTime(directWaitTime), isDone)
 		}
-		defer func() { recordLatency(slowCount, time.Since(start)) }()
+		defer func() { latencies.record(time.Since(start)) }()
 	}
 	if !isDone() && !timeout.WaitFor(pending.done) {
 		if c.withdrawFromCaches(pending); c.abandonCall(pending) {
@@ -141,15 +134,6 @@ func (c *Client) transmitCall(pending *call, start expiry.Start) (*protocol.Repl
 		}
 	}
 	return pending.reply, pending.err
-}
-
-// recordLatency counts the consecutive calls whose latency exceeded spinTimeout.
-func recordLatency(slowCount *atomic.Int32, latency time.Duration) {
-	if latency > spinTimeout {
-		slowCount.Store(min(slowCount.Load()+1, maxSlowCount))
-	} else if slowCount.Load() != 0 {
-		slowCount.Store(0)
-	}
 }
 
 // admitCall takes a slot or a token, and returns false if timeout expires first.

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"fmt"
-	"sync/atomic"
 	"time"
 
 	"nelmark.example/nelfs/internal/mount/expiry"
@@ -21,12 +20,12 @@ const (
 
 // connection is the main stream to the server. Client.mu guards the fields below closed.
 type connection struct {
-	stream     *rpc.Conn
-	receiver   *rpc.Receiver
-	hello      protocol.Hello
-	welcome    protocol.Welcome
-	slowCounts [2]atomic.Int32 // see getSlowCount
-	closed     chan struct{}
+	stream    *rpc.Conn
+	receiver  *rpc.Receiver
+	hello     protocol.Hello
+	welcome   protocol.Welcome
+	latencies [2]latencyHistory // see getLatencies
+	closed    chan struct{}
 
 	// The server's clock showed at least serverClock at the local time clockReadAt.
 	serverClock time.Duration
@@ -53,14 +52,6 @@ type connection struct {
 	// These count stream alone, without the secondary connections.
 	lastFrame   time.Time
 	recallCount uint64
-}
-
-// getSlowCount returns the counter of recordLatency for the calls that wait for the disk, or for the others.
-func (c *connection) getSlowCount(op protocol.Op) *atomic.Int32 {
-	if op.IsMutation() || op == protocol.OpSync {
-		return &c.slowCounts[1]
-	}
-	return &c.slowCounts[0]
 }
 
 // observeClockLocked ignores a frame that a later one has overtaken on a secondary connection.

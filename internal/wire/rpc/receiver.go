@@ -95,7 +95,7 @@ func (r *Receiver) WaitUntil(pollTime, sleepTime time.Duration, isDone func() bo
 		r.PollUntil(pollTime, isDone)
 	}
 	s := r.conn.socket
-	if s == nil || s.notifier.Load() == nil || isDone() || !r.mu.TryLock() {
+	if sleepTime <= 0 || s == nil || s.notifier.Load() == nil || isDone() || !r.mu.TryLock() {
 		return
 	}
 	r.changeUsers(func() { r.pollerCount++ })
