@@ -194,7 +194,7 @@ func (u *libraryUpcall) inspectPath(request *libraryRequest) ([]byte, fuse.Statu
 	if request.op != libraryReadLink && request.flags&unix.AT_SYMLINK_NOFOLLOW == 0 {
 		final.Flags = protocol.FlagFollow
 	}
-	result := pathwalk.Resolution{Route: request.route, Final: final}
+	result := pathwalk.Resolution{Route: request.route, Final: *final}
 	status := u.ResolvePath(&result)
 	switch {
 	case request.op == libraryRealPath && (status.Ok() || status == fuse.ENOENT):
@@ -231,9 +231,9 @@ func (u *libraryUpcall) mayHaveOtherCapabilities() bool {
 
 // prepareOpen reports a failed walk, or makes a plan for the openat that follows.
 func (u *libraryUpcall) prepareOpen(request *libraryRequest) libraryReply {
-	result := pathwalk.Resolution{Route: request.route, Final: remote.NewRequest(protocol.OpLookup, ""), KeepsSteps: true}
+	result := pathwalk.Resolution{Route: request.route, Final: *remote.NewRequest(protocol.OpLookup, ""), KeepsSteps: true}
 	if pathwalk.IsForwardableOpen(request.flags) {
-		result.Final = remote.NewOpenRequest("", request.flags&^remote.ExecuteFlag)
+		result.Final = *remote.NewOpenRequest("", request.flags&^remote.ExecuteFlag)
 	}
 	if request.flags&unix.O_NOFOLLOW == 0 {
 		result.Final.Flags |= protocol.FlagFollow

@@ -18,10 +18,13 @@ const (
 	maxSymlinkCount = 8
 )
 
+// emptyReply is that of a Resolution that has made no call. It is never changed.
+var emptyReply protocol.Reply
+
 // Resolution is a walk of a whole path that does the kernel's part too.
 type Resolution struct {
 	Route      Route
-	Final      *protocol.Request // for the last component
+	Final      protocol.Request // for the last component
 	KeepsSteps bool
 
 	Names []string        // the canonical path so far, including a name that was not found
@@ -34,7 +37,7 @@ type Resolution struct {
 // returns the walk's status, not the final operation's, and declines whatever
 // leaves the upcall's node or is rare.
 func (u *Upcall) ResolvePath(r *Resolution) fuse.Status {
-	r.Reply, r.Plan = &protocol.Reply{}, Plan{owner: u.Header.Owner, clock: u.walker.nodes.GetClock()}
+	r.Reply, r.Plan = &emptyReply, Plan{owner: u.Header.Owner, clock: u.walker.nodes.GetClock()}
 	credentials, status := u.ReadCredentials()
 	var unused *protocol.Reply // the segments of the latest reply that the walk has yet to reach
 	for symlinkCount := 0; status.Ok(); {
@@ -65,15 +68,14 @@ func (u *Upcall) ResolvePath(r *Resolution) fuse.Status {
 		}
 		w.reply, status = r.Reply, remote.GetStatus(r.Reply)
 		if r.KeepsSteps {
-			steps, _ := w.makeSteps(w.request.Target.Base.ID)
-			r.Plan.steps = append(r.Plan.steps, steps...)
+			r.Plan.steps, _ = w.appendSteps(r.Plan.steps, w.request.Target.Base.ID)
 		}
 		foundCount := len(r.Reply.Entries)
 		isSymlink := r.Reply.Status == protocol.StatusSymlink
 		if isSymlink {
 			foundCount--
 		}
-		r.Names = append(r.Names, r.Route.names[:foundCount]...)
+		r.Names, r.Nodes = append(r.Names, r.Route.names[:foundCount]...), slices.Grow(r.Nodes, foundCount)
 		for index := range foundCount {
 			r.Nodes = append(r.Nodes, r.Reply.Entries[index].Node)
 		}
@@ -99,7 +101,7 @@ func (u *Upcall) ResolvePath(r *Resolution) fuse.Status {
 
 // newWalk returns the call for the components up to the next "..".
 func (r *Resolution) newWalk() *walk {
-	request := *r.Final
+	request := r.Final
 	w := &walk{route: r.Route, count: slices.Index(r.Route.names, ".."), request: &request}
 	if w.count >= 0 {
 		request = protocol.Request{Op: protocol.OpAccess, Mode: unix.X_OK, Flags: protocol.FlagFollow}
