@@ -37,6 +37,6 @@ The target of twice the local time is missed. What remains is the loader's searc
 - This glibc tries about 19 subdirectories of each search directory, with an `open` and a `stat` each. That makes about 120 calls with a path.
 - Each `..` costs a round trip, since the server refuses it and the kernel resolves it without a request. The last directory is `bin/../lib/../lib/../lib`.
 
-Sending `lib/../lib` as `lib` would save about a third of the round trips. One round trip for each call needs a request that carries several paths, in order, on the primary and on the caches. Sending them at the same time would let a call see a later component's state from before an earlier one's. Neither was built.
+The mount now sends `lib/../lib/file` as `lib/file`, and repeats the answer for `lib`. The walk to `file` checks the search permission that `..` needs, and a symlink at `lib` ends the request. One round trip for each call needs a request that carries several paths, in order, on the primary and on the caches. Sending them at the same time would let a call see a later component's state from before an earlier one's. Neither was built.
 
 The kernel forgets a file within 10 s of its last use, and its pages with it. Keeping it longer would keep the server's holds and the page lease too.

@@ -1,6 +1,7 @@
 package fusefs
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -83,6 +84,7 @@ func TestCallCounts(t *testing.T) {
 		{"open through three symlinks", 1, nil, func() error { return open(m.path+"/a/link/d/e/f/up", unix.O_RDONLY) }},
 		{"missing name after a symlink", 1, unix.ENOENT, func() error { return stat(m.path + "/a/link/missing") }},
 		{"symlink with dot-dot after a name", 3, nil, func() error { return stat(m.path + "/a/detour/d") }},
+		{"dot-dot back into the same directory", 1, nil, func() error { return open(directory+"/../g/../g/file", unix.O_RDONLY) }},
 		{"dot-dot on the way", 2, nil, func() error { return stat(directory + "/../../f/g/file") }},
 		{"create", 2, nil, func() error { return open(directory+"/new", unix.O_CREAT|unix.O_EXCL) }},
 		{"truncating open", 2, nil, func() error { return open(directory+"/new", unix.O_WRONLY|unix.O_TRUNC) }},
@@ -178,6 +180,29 @@ func TestRandomPathsMatchTheServersDisk(t *testing.T) {
 	t.Log(outcomes)
 	for _, outcome := range []error{nil, unix.ENOENT, unix.EACCES, unix.ENOTDIR, unix.ELOOP} {
 		require.NotZero(t, outcomes[outcome], "no call gave %v", outcome)
+	}
+}
+
+func TestRepeatedDirectoryMatchesTheServersDisk(t *testing.T) {
+	m := startObservedMount(t)
+	for _, name := range []string{"plain", "private", "elsewhere/target", "elsewhere/link", "elsewhere/private", "elsewhere/to-private"} {
+		writeFile(t, m.remote+"/a/"+name+"/file", name)
+	}
+	writeFile(t, m.remote+"/a/regular", "")
+	require.NoError(t, errors.Join(os.Chmod(m.remote+"/a/private", 0o744), os.Chmod(m.remote+"/a/elsewhere/private", 0o744),
+		os.Symlink("elsewhere/target", m.remote+"/a/link"), os.Symlink("elsewhere/private", m.remote+"/a/to-private"), os.Symlink("a", m.remote+"/to-a")))
+	mounted, exported := openFile(t, m.path, unix.O_PATH), openFile(t, m.export, unix.O_PATH)
+	for _, start := range []string{"a/", "to-a/"} {
+		for _, name := range []string{"plain", "private", "link", "to-private", "regular", "missing"} {
+			for _, end := range []string{"", "/", "/.", "/file", "/missing", "/..", "/../plain/file", "/../" + name + "/file"} {
+				path := start + name + "/../" + name + end
+				require.NoError(t, unix.Setfsuid(1000))
+				expected, expectedErr := makeStatCall(0)(exported, path)
+				actual, err := makeStatCall(0)(mounted, path)
+				require.NoError(t, unix.Setfsuid(0))
+				require.Equal(t, []any{expected, expectedErr}, []any{actual, err}, path)
+			}
+		}
 	}
 }
 

@@ -27,6 +27,7 @@ type walk struct {
 	request *protocol.Request
 	// finalOp is what the kernel asks of the last file after its LOOKUP, or zero.
 	finalOp    protocol.Op
+	fullRoute  Route  // empty, except from newRepeatingWalk
 	stepBuffer []step // for makeSteps to overwrite; may be nil
 
 	reply  *protocol.Reply
@@ -62,7 +63,7 @@ func (u *Upcall) makePlan(name string) (*protocol.Reply, fuse.Status) {
 		return nil, status
 	}
 	walks[0].stepBuffer = u.state.stepBuffer
-	p.steps, p.rest = walks[0].makeSteps(u.Node.Reference.ID)
+	p.steps, p.rest = walks[0].makeRepeatedSteps(u.Node.Reference.ID)
 	u.state.stepBuffer = p.steps
 	if len(walks) > 1 {
 		u.addSecondWalk(walks[0], walks[1])
@@ -83,6 +84,8 @@ func (u *Upcall) chooseWalks(name string) []*walk {
 	switch {
 	case !isKnown, pathCount == 0, exact.IsComplete && pathCount == 2 && !hasDotAfterName(exact.Path):
 		return u.guessWalks(name)
+	case exact.IsComplete && route.countRepeats() > 0:
+		return []*walk{u.newRepeatingWalk(route)}
 	case exact.IsComplete:
 		// Only here is it certain that the kernel follows the same symlinks, and so needs no hold on them.
 		w := u.newWalk(route)
