@@ -198,3 +198,35 @@ So the second program stays. The targets of 0.5 and 0.55 are missed, and those f
 - **A connection has one queue and one lock**, whatever the number of CPUs.
 
 Not measured: bare metal, where an interrupt is far cheaper, and a real network.
+
+## A profile after the second design
+
+`perf record` on the EPYC guest with Linux 6.18, one run of each column. The jobs are build, import and render with four workers on five CPUs; the loops are a `stat` of depth 8 on 20 CPUs, with 12 for the server. Shares of the client's CPUs, in percent.
+
+| | Jobs, mount | Jobs, `nelfs run` | 16 callers, mount | 32, mount | 16, `nelfs run` | 32, `nelfs run` |
+|---|--:|--:|--:|--:|--:|--:|
+| Idle, with the set-up | 49.9 | 51.9 | 25.9 | 17.6 | 31.8 | 24.2 |
+| The programs, and the kernel in them | 14.2 | 15.6 | 12.4 | 19.0 | 7.9 | 8.6 |
+| Polling for the server | 9.5 | 11.9 | 7.0 | 3.2 | 23.1 | 21.4 |
+| Writing the reply, and waking the caller | 5.0 | 2.8 | 15.5 | 18.0 | 5.2 | 5.6 |
+| Changes of policy | 3.4 | 1.6 | 8.3 | 4.5 | 2.7 | 2.0 |
+| Reading the device | 2.1 | 1.1 | 9.1 | 6.7 | 1.7 | 1.5 |
+| `sendto` | 2.1 | 2.3 | 2.1 | 1.9 | 5.3 | 5.4 |
+| The count of skipped runs | 1.2 | 0.3 | 2.7 | 2.6 | | |
+| go-fuse | 1.0 | 0.6 | 2.0 | 2.6 | 1.0 | 1.2 |
+| Waiting for the mount's own locks | | | 0.4 | | 1.7 | 1.9 |
+
+**I had expected one serial bottleneck for 32 callers, and found none in the mount.** Through the mount, the kernel's spin locks take 6 to 9%, and its interrupts for wake-ups 13 to 22%. Under `nelfs run`, one caller already needs 133 µs of its CPU for a call, so 20 CPUs allow 150,000 a second at most. Through the mount it needs 275 µs, which allows 73,000. The targets of 250,000 and 100,000 need a cheaper call, not less contention. One defect did show: a request that no worker took mapped and unmapped 1 MiB, which with its TLB shootdowns took 6% at 32 callers. Small replies are now allocated.
+
+The single caller's loop under `nelfs run` stays slower than with [the channel](library-channel.md), which made no upcall. By the profile, the upcall takes about 40 µs.
+
+### Upcalls that jobs do not need
+
+`job-build` makes 39,214 LOOKUPs through the mount, for about 6,000 calls with a path, most of which fail.
+
+| Idea | Why it is not built |
+|---|---|
+| Fail the first LOOKUP, if the server has found no file at the end | `fuse_dentry_revalidate` invalidates that dentry after any error but `ENOMEM` and `EINTR`, with its mounts and working directories |
+| Answer inner components from the last known names while the call is in flight | It could hide the polling of path calls: at most 13% of these jobs on loopback. A wrong guess needs `ESTALE`, which the kernel retries once, and the mount [already depends on that retry](second-walk.md). The library can repeat its call; a plain program cannot |
+| Answer an `fstat` from its open's reply | Another client's write may return between the two calls |
+| Let the server continue after `..` | No job has one. The loader's `lib/../lib` needs no help from the server, and now costs nothing ([shared-libraries.md](shared-libraries.md)) |
