@@ -1,6 +1,6 @@
 # checks-3: root in a user namespace lacks its capabilities in execve
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -12,14 +12,12 @@ Under `unshare -Ur`, `cat` reads a program in the user's own directory with mode
 
 ## Cause
 
-By reading: `getOwnerCapabilities` takes the ID maps from `GetView`, which fails while the credential generation is unknown, as in `execve`.
+`getOwnerCapabilities` took the ID maps from `GetView`, which fails while the credential generation is unknown, as in `execve`.
+
+## Fix
+
+It reads the two maps by themselves, which needs no generation.
 
 ## Test
 
-`user_namespace_root_cannot_execute.py`, which is expected to fail.
-
-## Known issue
-
-| Group | Severity | Trigger | Result | To avoid it |
-|---|---|---|---|---|
-| Permissions and identity | error or delay | Root in a user namespace runs a program whose mode, or whose directory's, denies its owner | `EACCES` | `chmod u+x` |
+`TestRootInUserNamespaceOverridesOnlyItsOwnFiles` in `test/permission`, and `user_namespace_root_cannot_execute.py`.

@@ -18,6 +18,7 @@ for call in 'cat own' 'echo >>own' 'echo >own' 'test -w own' 'test -x own' 'trun
 	'python3 -c "import os; os.open(\"locked\", os.O_TMPFILE | os.O_WRONLY)"' \
 	'ls closed' 'cat closed/own' 'cat closed/../closed/own' 'cd closed' 'stat closed/foreign' 'cat closed/foreign' 'echo >closed/foreign' 'touch closed/foreign' \
 	'echo >closed/new' 'mkdir closed/directory' 'mkdir -p closed/directory/a' 'ln -s a closed/symlink' 'rmdir closed/directory/a' \
+	'cp /bin/true closed/program' 'closed/program' 'chmod 010 closed/program' 'closed/program' \
 	'echo >locked/new' 'ln own locked/link' 'ln closed/foreign locked/stolen' 'mv locked/new closed/renamed' 'mv locked/link public/link' \
 	'mv moved locked/moved' 'mv closed/theirs locked/theirs' 'mv closed/theirs closed/kept' 'rm -f closed/foreign' \
 	'echo >public/own' 'echo >public/new' 'rm -f public/own' 'cat private/own' 'cat unmapped' 'echo >unmapped' 'rm -r closed/directory locked'; do

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# reproduction: bug=checks-3 set=long expected=exit_statuses=\[126, 126\]
+# reproduction: bug=checks-3 set=long expected=pass
 """Root in a user namespace must override the modes of its own files in execve too, as it does in open."""
 import os
 import shutil

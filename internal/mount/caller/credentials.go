@@ -69,7 +69,7 @@ func (t *Thread) getOwnerCapabilities(a *annotation.Annotation, uid, gid uint32)
 	if namespace != annotation.OwnNamespace || capabilities == 0 {
 		return 0
 	}
-	if view, ok := t.GetView(); !ok || !view.UIDMap.hasID(uid) || !view.GIDMap.hasID(gid) {
+	if uidMap, gidMap, err := t.getIDMaps(); err != nil || !uidMap.hasID(uid) || !gidMap.hasID(gid) {
 		return 0
 	}
 	return capabilities

@@ -89,8 +89,9 @@ type procCache struct {
 	generation CredentialGeneration
 	createdAt  time.Time
 
-	status      *threadStatus
-	foreignView View // zero in this process's namespaces
+	status         *threadStatus
+	uidMap, gidMap *IDMap // nil until getIDMaps has read them
+	foreignView    View   // zero in this process's namespaces
 	// False is read again: it may come from an error, or from an ID map that is not written yet.
 	sharesNamespaces, mapsAllIDs bool
 	hasAddressSpace              bool // Thread.addressSpace is closed, or was opened in this generation

@@ -31,6 +31,17 @@ type IDMap struct {
 
 type idRange struct{ inner, outer, count uint32 }
 
+// getIDMaps returns those of the thread's user namespace.
+func (t *Thread) getIDMaps() (uidMap, gidMap *IDMap, err error) {
+	cache := t.getCache()
+	if cache.gidMap == nil {
+		if cache.uidMap, err = t.readIDMap("uid"); err == nil {
+			cache.gidMap, err = t.readIDMap("gid")
+		}
+	}
+	return cache.uidMap, cache.gidMap, err
+}
+
 // readIDMap reads the map of the thread's user namespace for kind, which is "uid" or "gid".
 // A map never changes once it is written. Until then this is an error.
 func (t *Thread) readIDMap(kind string) (*IDMap, error) {
@@ -58,7 +69,7 @@ func (t *Thread) readIDMap(kind string) (*IDMap, error) {
 func (r idRange) hasID(id uint32) bool { return id >= r.outer && id-r.outer < r.count }
 
 func (m *IDMap) hasID(id uint32) bool {
-	return m == nil || slices.ContainsFunc(m.ranges, func(r idRange) bool { return r.hasID(id) })
+	return slices.ContainsFunc(m.ranges, func(r idRange) bool { return r.hasID(id) })
 }
 
 // TranslateID returns id as stat shows it in the namespace.

@@ -23,10 +23,7 @@ func (t *Thread) GetView() (View, bool) {
 	}
 	var view View
 	var err error
-	if view.UIDMap, err = t.readIDMap("uid"); err != nil {
-		return View{}, false
-	}
-	if view.GIDMap, err = t.readIDMap("gid"); err != nil {
+	if view.UIDMap, view.GIDMap, err = t.getIDMaps(); err != nil {
 		return View{}, false
 	}
 	if view.mounts, err = mounttable.WatchThread(t.id); err != nil {
