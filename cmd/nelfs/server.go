@@ -129,6 +129,9 @@ func runServer(signalContext context.Context, configPath string) error {
 		logger.Info("stopping")
 	}
 	// Volumes are handed over through etcd, whose traffic passes through the listener.
+	if manager.HandOver() {
+		etcd.Close() // A leader takes some 100 ms to hand its role over.
+	}
 	err = errors.Join(err, manager.Close())
 	cancel()
 	following.Wait()

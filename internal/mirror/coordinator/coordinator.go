@@ -53,7 +53,7 @@ type Coordinator struct {
 // New returns a Coordinator that does nothing until Configure names an etcd.
 func New(options Options) *Coordinator { return &Coordinator{options: options, pool: &pool{}} }
 
-// Configure applies a cluster map. Calls must not overlap each other or Close.
+// Configure applies a cluster map. Calls must not overlap each other or the last Close.
 func (c *Coordinator) Configure(clusterMap config.ClusterMap) {
 	c.mu.Lock()
 	c.clusterMap = clusterMap
@@ -81,7 +81,7 @@ func (c *Coordinator) Configure(clusterMap config.ClusterMap) {
 }
 
 // Close stops the member, which first hands over etcd's leadership. The server's
-// port must still be open.
+// port must still be open. It can be repeated.
 func (c *Coordinator) Close() {
 	if member := c.getMember(); member != nil {
 		member.close()

@@ -172,3 +172,25 @@ func TestRemovalDuringCloseWaitsForTheVolume(t *testing.T) {
 		require.NoError(t, <-confirmation)
 	})
 }
+
+func TestHandOverLeavesOnlyTheVolumesWithoutAStandby(t *testing.T) {
+	for _, hasStandby := range []bool{true, false} {
+		runModel(t, 0, func(t *testing.T, m *model) {
+			if !hasStandby {
+				m.stop("b", false)
+				m.requireRoles(RolePrimary, "")
+			}
+			var home unmirroredDisk
+			manager := m.servers["a"].process.manager
+			manager.options.NewStorage = func(string, config.ServerVolume) Storage { return &home }
+			manager.Configure(map[string]config.ServerVolume{"volume": {}, "home": {}}, m.clusterMap)
+			require.Equal(t, hasStandby, manager.HandOver(), "whether etcd is unused")
+			require.True(t, home.isAttached.Load())
+			if hasStandby {
+				m.requireRoles(RoleWaiting, RolePrimary)
+			} else {
+				m.requireRoles(RolePrimary, "")
+			}
+		})
+	}
+}

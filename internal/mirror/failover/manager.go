@@ -28,6 +28,9 @@ import (
 	"nelmark.example/nelfs/internal/cluster/locate"
 )
 
+// maxHandOverTime keeps a hung disk from delaying the stop of the volumes on other disks.
+const maxHandOverTime = 5 * time.Second
+
 // Options configure a Manager.
 type Options struct {
 	Name  string // of this server
@@ -113,6 +116,32 @@ func (m *Manager) findAssignment(name string, clusterMap config.ClusterMap) (a a
 		a.peer = clusterMap.GetEndpoint(route.Servers[1-index])
 	}
 	return a
+}
+
+// HandOver precedes Close. It stops each replica whose volume another server can serve, while the other volumes
+// still answer calls, so that their outage is shorter. It reports whether no replica that needs etcd is left.
+func (m *Manager) HandOver() (isEtcdUnused bool) {
+	ctx, cancel := context.WithTimeout(context.Background(), maxHandOverTime)
+	defer cancel()
+	var stopping []*role
+	isEtcdUnused = true
+	for _, r := range m.getRoles() {
+		switch current := r.getState(); {
+		case current.follower != nil, current.term != nil && current.term.primary.GetStatus().IsInSync:
+			r.cancel()
+			stopping = append(stopping, r)
+		case current.term != nil || r.getAssignment().peer.Name != "":
+			isEtcdUnused = false
+		}
+	}
+	for _, r := range stopping {
+		select {
+		case <-r.done:
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return isEtcdUnused
 }
 
 // Close stops every volume. A primary first offers its volume to the standby.
