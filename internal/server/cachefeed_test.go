@@ -72,6 +72,7 @@ func TestFeedHasEveryChange(t *testing.T) {
 			f := startCacheFixture(t, fileSystem)
 			f.setAccessTime("show/shot/link", time.Unix(1000, 0))
 			client, write := f.startWriter()
+			otherCache := f.connectCache()
 			makeRequest := func(op protocol.Op, path string, change func(*protocol.Request)) protocol.Request {
 				request := asRoot(makePathRequest(op, path))
 				change(&request)
@@ -123,7 +124,9 @@ func TestFeedHasEveryChange(t *testing.T) {
 				before := f.cache.fillTree(names)
 				client.requireSuccess(request)
 				waitForClockTick()
+				shared := otherCache.fillTree(names)
 				changes, after, survivorCount := f.cache.readChanges(), f.cache.fillTree(names), 0
+				require.Equal(t, after, shared, "a shared fill is stale after call %d (%v)", index, request.Op)
 				require.NotEqual(t, before, after, "call %d (%v) has changed nothing", index, request.Op)
 				require.NotContains(t, changes, keyAll)
 				for description, entry := range before {

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"crypto/rand"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
+	"time"
 	"unsafe"
 
 	"github.com/stretchr/testify/require"
@@ -167,4 +169,35 @@ func TestEncryptedFilesAreNotFilled(t *testing.T) {
 		require.Zero(t, f.cache.fillInode(file).Lifetime+f.cache.fillListing(file).Lifetime+f.cache.fillData(file).Lifetime, "an encrypted file was filled")
 	}
 	require.Len(t, f.cache.fillPath("encrypted/file").Inodes, 1)
+}
+
+// The feed lacks this test's own changes of the atime, so the earlier atime shows that a result was shared.
+func TestFillIsSharedOnceWithEachOtherCache(t *testing.T) {
+	f := startCacheFixture(t, "ext4")
+	second, third := f.connectCache(), f.connectCache()
+	first := f.cache.fillPath(filePath)
+	f.setAccessTime(filePath, time.Unix(1000, 0))
+	f.connectPipe().requireSuccess(makeChmod("private", 0o700))
+	shared := second.fillPath(filePath)
+	require.Equal(t, first.Inodes[2].Attributes, shared.Inodes[2].Attributes, "the fill was not shared")
+	require.Greater(t, shared.Position, first.Position)
+	require.Less(t, shared.Lifetime, first.Lifetime, "a shared fill outlasts the original")
+	require.Less(t, shared.Inodes[2].Lifetime, first.Inodes[2].Lifetime, "a shared fill outlasts the original")
+	require.EqualValues(t, 1000, second.fillPath(filePath).Inodes[2].Attributes.AccessTime.Seconds, "a cache cannot get a new result")
+
+	require.NoError(t, exec.CommandContext(t.Context(), "chmod", "600", filepath.Join(f.export, filePath)).Run())
+	require.Contains(t, third.readChanges(), keyAll)
+	require.EqualValues(t, unix.S_IFREG|0o600, third.fillPath(filePath).Inodes[2].Attributes.Mode, "a shared fill outlasts another process's change")
+}
+
+func TestFillDuringChangeIsNotShared(t *testing.T) {
+	f := startCacheFixture(t, "ext4")
+	other, directory, file := f.connectCache(), f.findFile("show/shot"), f.findFile(filePath)
+	finish := f.pauseMutation(f.connectPipe(), makeRename(filePath, "show/shot/new"))
+	require.False(t, f.cache.fillInode(directory).HasContents)
+	require.Zero(t, f.cache.fillInode(file).Lifetime)
+	finish()
+	require.True(t, other.fillInode(directory).HasContents, "a pending directory was shared")
+	require.NotZero(t, other.fillInode(file).Lifetime)
+	require.True(t, other.fillPath(filePath).IsAbsent, "a shared path outlasts its last name")
 }

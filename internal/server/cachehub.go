@@ -43,12 +43,12 @@ type cachePeerKey struct {
 
 // cachePeer is one instance of a cache, with all of its links. It subscribes to the feed, and ends with its first link.
 type cachePeer struct {
-	hub         *cacheHub
-	key         cachePeerKey
-	ctx         context.Context
-	cancel      context.CancelFunc
-	unsubscribe func()
-	lastHeard   atomic.Int64 // by metrics.ReadClock
+	hub          *cacheHub
+	key          cachePeerKey
+	ctx          context.Context
+	cancel       context.CancelFunc
+	subscription *fill.Subscription
+	lastHeard    atomic.Int64 // by metrics.ReadClock
 
 	report    cachewire.Report // the latest; guarded by cacheHub.mu
 	linkCount int              // guarded by cacheHub.mu
@@ -135,11 +135,11 @@ func (h *cacheHub) addLink(host string, hello *cachewire.Hello) (_ *cachePeer, c
 		return nil, 0, errors.New("the first link of this instance has ended, or is open already; start a new instance")
 	}
 	if hello.IsFirst {
-		unsubscribe, err := h.volume.GetFiller().Subscribe()
+		subscription, err := h.volume.GetFiller().Subscribe()
 		if err != nil {
 			return nil, 0, fmt.Errorf("watch the export directory of volume %q: %w", h.name, err)
 		}
-		peer = &cachePeer{hub: h, key: key, unsubscribe: unsubscribe, clients: map[cachewire.ClientID]*cacheClient{}}
+		peer = &cachePeer{hub: h, key: key, subscription: subscription, clients: map[cachewire.ClientID]*cacheClient{}}
 		peer.ctx, peer.cancel = context.WithCancel(h.ctx)
 		peer.lastHeard.Store(int64(metrics.ReadClock()))
 		h.peers[key] = peer
@@ -154,7 +154,7 @@ func (h *cacheHub) removeLink(peer *cachePeer) {
 	defer h.mu.Unlock()
 	if peer.linkCount--; peer.linkCount == 0 {
 		delete(h.peers, peer.key)
-		peer.unsubscribe()
+		peer.subscription.Close()
 		peer.removeAllClients()
 	}
 }

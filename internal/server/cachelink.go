@@ -170,16 +170,21 @@ var fillOwner = fairqueue.Owner{UID: math.MaxUint32}
 
 func (l *cacheLink) startFill(request *cachewire.Request) {
 	response, fill := &cachewire.Response{Kind: cachewire.KindFill, ID: request.ID}, &request.Fill
+	var isShared bool
+	if response.Fill, isShared = l.subscription.FindSharedFill(fill); isShared {
+		l.stream.Enqueue(response)
+		return
+	}
 	isStarted := fill.Length <= protocol.MaxDataSize && l.startJob(fillOwner, l.fillTokens, fill.Length, func(job *linkJob) {
 		var storage protocol.Reply
-		switch filler := l.hub.volume.GetFiller(); fill.Kind { //nolint:exhaustive // The others have no data.
+		switch fill.Kind { //nolint:exhaustive // The others have no data.
 		case cachewire.FillAccount:
 			job.releaseVolumeToken() // a name service may take seconds
 			response.Fill = l.fillAccount(fill.UID)
 		case cachewire.FillData:
-			response.Fill = filler.Fill(fill, storage.Allocate(int(fill.Length)))
+			response.Fill = l.subscription.Fill(fill, storage.Allocate(int(fill.Length)))
 		default:
-			response.Fill = filler.Fill(fill, nil)
+			response.Fill = l.subscription.Fill(fill, nil)
 		}
 		l.stream.EnqueueWithData(response, &response.Fill.Data, &storage)
 	})

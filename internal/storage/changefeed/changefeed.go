@@ -14,6 +14,8 @@
 package changefeed
 
 import (
+	"hash/maphash"
+	"iter"
 	"strings"
 	"sync/atomic"
 
@@ -32,11 +34,41 @@ type Feed struct {
 	hasSubscribers atomic.Bool   // written under mu
 	position       atomic.Uint64 // of the next change; written under mu, after the ring
 
+	// changeEnds is nil without subscribers. It is written under mu, before position.
+	changeEnds atomic.Pointer[changeEnds]
+
 	mu              spin.Mutex
 	ring            *[Capacity]cachewire.Key // nil without subscribers
 	subscriberCount int
 
 	pendingReads [1 << pendingIndexBits]atomic.Int32 // by a hash of the inode number
+}
+
+// changeEnds has the position after the latest change of the keys with each hash, in 4 MiB.
+type changeEnds struct {
+	all    atomic.Uint64
+	byHash [1 << 19]atomic.Uint64
+}
+
+var hashSeed = maphash.MakeSeed()
+
+func (e *changeEnds) getEnd(key cachewire.Key) *atomic.Uint64 {
+	if key.Kind == cachewire.KeyAll {
+		return &e.all
+	}
+	return &e.byHash[maphash.Comparable(hashSeed, key)%uint64(len(e.byHash))]
+}
+
+// IsUnchangedSince returns true only if no change from position on, up to the latest GetPosition, affects any of keys.
+// The caller is a subscriber, and the feed has had one since position.
+func (f *Feed) IsUnchangedSince(position uint64, keys iter.Seq[cachewire.Key]) bool {
+	ends := f.changeEnds.Load()
+	for key := range keys {
+		if ends.getEnd(key).Load() > position {
+			return false
+		}
+	}
+	return ends.all.Load() <= position
 }
 
 // Subscribe makes the feed record changes until Unsubscribe. It returns the position of the first.
@@ -45,6 +77,7 @@ func (f *Feed) Subscribe() (cursor uint64) {
 	defer f.mu.Unlock()
 	if f.subscriberCount++; f.subscriberCount == 1 {
 		f.ring = new([Capacity]cachewire.Key)
+		f.changeEnds.Store(new(changeEnds))
 		f.hasSubscribers.Store(true)
 	}
 	return f.position.Load()
@@ -56,6 +89,7 @@ func (f *Feed) Unsubscribe() {
 	defer f.mu.Unlock()
 	if f.subscriberCount--; f.subscriberCount == 0 {
 		f.ring = nil
+		f.changeEnds.Store(nil)
 		f.hasSubscribers.Store(false)
 	}
 }
@@ -89,6 +123,7 @@ func (f *Feed) Append(key cachewire.Key) {
 	defer f.mu.Unlock()
 	if position := f.position.Load(); f.ring != nil {
 		f.ring[position%Capacity] = key
+		f.changeEnds.Load().getEnd(key).Store(position + 1)
 		f.position.Store(position + 1)
 	}
 }

@@ -55,19 +55,6 @@ func (f *Filler) Close() {
 // CanTrackChanges reports whether the server notices other processes' changes. Otherwise each validation would empty its cache.
 func (f *Filler) CanTrackChanges() bool { return f.Watch.IsWatching() && f.external.mounts != nil }
 
-// Subscribe makes the feed record each change, until unsubscribe.
-func (f *Filler) Subscribe() (unsubscribe func(), _ error) {
-	stopWatch, err := f.Watch.WatchFlagChanges()
-	if err != nil {
-		return nil, err
-	}
-	f.Feed.Subscribe()
-	return func() {
-		f.Feed.Unsubscribe()
-		stopWatch()
-	}, nil
-}
-
 // MayCheckRoot reports whether a cache's verdicts for uid 0 are the primary's. A security policy can deny the server root's capabilities.
 func (f *Filler) MayCheckRoot() bool { return f.external.policyStatus == nil }
 

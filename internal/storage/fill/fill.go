@@ -44,8 +44,9 @@ type Filler struct {
 	*readpath.Reader
 	Pages PageOwners
 
-	external externalChanges
-	rechecks recheckTable
+	external      externalChanges
+	rechecks      recheckTable
+	subscriptions subscriptions
 }
 
 // PageOwners is implemented by *coherence.Manager.
@@ -57,8 +58,7 @@ type PageOwners interface {
 // errRefused ends a fill of something that no cache may have now.
 var errRefused = errors.New("the key has a pending change, or the file cannot be cached")
 
-// Fill executes any fill except FillAccount. buffer has room for the data of a FillData. It may wait for the disk.
-func (f *Filler) Fill(request *cachewire.Fill, buffer []byte) cachewire.FillResult {
+func (f *Filler) executeFill(request *cachewire.Fill, buffer []byte) cachewire.FillResult {
 	defer f.Progress.AddCall().RemoveCall()
 	for range maxFillAttemptCount {
 		mountChangeCount := f.recordMountChanges()

@@ -1,6 +1,7 @@
 package fill
 
 import (
+	"bytes"
 	"errors"
 	"time"
 
@@ -57,6 +58,7 @@ func (f *Filler) describeInode(file *tree.File, inode *cachewire.Inode) error {
 	case unix.S_IFLNK:
 		if inode.IsReadable {
 			inode.Target, err = f.Feed.ReadLink(f.Tree, file)
+			inode.Target = bytes.Clone(inode.Target) // a shared result must not keep the buffer
 		}
 	case unix.S_IFREG:
 		if inode.PageVersion = f.GetPageVersion(attributes, clock); inode.PageVersion == 0 && inode.IsReadable {

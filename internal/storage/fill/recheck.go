@@ -44,11 +44,11 @@ type filledInode struct {
 	isRechecked   bool // false until the second fill
 }
 
-var attributeSeed = maphash.MakeSeed()
+var hashSeed = maphash.MakeSeed()
 
 // addFill follows the fill of inode, and reports whether that may have RecheckedLifetime.
 func (t *recheckTable) addFill(inode *cachewire.Inode) (isRechecked bool) {
-	hash, now := maphash.Comparable(attributeSeed, inode.Attributes), monotime.Now()
+	hash, now := maphash.Comparable(hashSeed, inode.Attributes), monotime.Now()
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	earlier, exists := t.inodes[inode.ID]
@@ -83,8 +83,9 @@ func (f *Filler) abandonOverdueRechecks() {
 	}
 }
 
-// RecheckInodes appends the key of each rechecked inode whose attributes have changed. Calls must not overlap.
+// RecheckInodes appends the key of each rechecked inode whose attributes have changed, and frees what has expired. Calls must not overlap.
 func (f *Filler) RecheckInodes(ctx context.Context) {
+	f.subscriptions.shared.Load().removeExpired()
 	t, start := &f.rechecks, monotime.Now()
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -124,5 +125,5 @@ func (f *Filler) recheckInode(id protocol.FileID, attributeHash uint64) (_ cache
 	} else if file.Attributes.IsDirectory() { // the paths through it stay valid
 		key.Kind = cachewire.KeyContents
 	}
-	return key, maphash.Comparable(attributeSeed, file.Attributes) != attributeHash
+	return key, maphash.Comparable(hashSeed, file.Attributes) != attributeHash
 }
