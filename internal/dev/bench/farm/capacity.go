@@ -27,7 +27,7 @@ import (
 
 // The capacity of the software volume is measured with one session beside each mount. Those have the
 // mount's client without FUSE, since real mounts would need ten times as many CPUs to saturate a cache.
-// The last of several workstations makes only mutations, whose rate shows what that load costs them.
+// The last of several workstations makes only mutations, one at a time, whose rate shows what that load costs them.
 
 // saturation is a closed loop on every session.
 type saturation struct {
@@ -163,7 +163,7 @@ func (h *host) saturateVolume(ctx context.Context, load saturation, sessions []l
 		})
 	}
 	if index := h.getWorkstationIndex(); index > 0 && index == len(h.listWorkstations())-1 {
-		load.mix, load.depth = loadgen.Mix{}, 1
+		load.mix, load.depth, sessions = loadgen.Mix{}, 1, sessions[:1]
 	}
 	fleet, err := loadgen.NewFleet(load.tree, sessions)
 	if err != nil {
