@@ -82,20 +82,9 @@ func (h *cacheHub) advertise(servers []string) {
 	}
 	h.server.mu.Unlock()
 	for _, main := range mains {
-		main.enqueueFrame(h.makeAdvertisement(main, servers))
+		main.enqueueFrame(&protocol.Reply{Caches: &protocol.CacheList{Servers: servers}})
 		go main.stream.Flush()
 	}
-}
-
-// With at most maxSharingCacheCount caches, the primary keeps a share of the mounts, so that its capacity adds to theirs.
-const maxSharingCacheCount = 2
-
-// makeAdvertisement leaves the primary a smaller share than each cache, since it also validates and mutates.
-func (h *cacheHub) makeAdvertisement(main *connection, servers []string) *protocol.Reply {
-	if len(servers) <= maxSharingCacheCount && !h.server.options.IsAlwaysHot && main.link.Session.ID%uint64(len(servers)+2) == 0 {
-		servers = nil
-	}
-	return &protocol.Reply{Caches: &protocol.CacheList{Servers: servers}}
 }
 
 // startUsingCaches follows the reassertion of a main connection whose client has protocol.FeatureCaches.
@@ -104,6 +93,6 @@ func (c *connection) startUsingCaches() {
 	h.advertiseMu.Lock()
 	defer h.advertiseMu.Unlock()
 	if c.usesCaches.Store(true); len(*h.advertised.Load()) > 0 {
-		c.enqueueFrame(h.makeAdvertisement(c, *h.advertised.Load()))
+		c.enqueueFrame(&protocol.Reply{Caches: &protocol.CacheList{Servers: *h.advertised.Load()}})
 	}
 }
