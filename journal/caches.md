@@ -93,6 +93,36 @@ volume waited behind all of them: 21.8 ms at the median (20.2 to 22.5). Now only
 the ping takes 2.6 ms (2.6 to 2.9), at 1,369 MiB/s instead of 1,410. Holding the token during the write would let a slow mount stop
 all others, so a sender has it only while it queues for a CPU. The effect of `SO_PRIORITY` on the replies is not measured.
 
+### Fills at the primary
+
+Every cache filled every name for itself, and again once a minute. With a million files in use and 16 caches, that is 270,000 fills/s. Sixteen cold caches on 20,000 files
+stayed at 71,000 to 247,000 `stat` calls/s, where four gave 150,000 ([farm.md](farm.md#capacity-against-the-number-of-caches)).
+
+| Option | |
+|---|---|
+| Route metadata by directory | Not built. A hot directory gets one cache, and a mount changes its cache with each directory, which costs [packets](cache-routing.md#runs-of-calls) |
+| Longer lifetimes | Not built. It would lengthen the documented lag of 60 s |
+| Renew inodes in each validation | Not built. It is still one `stat` for each cache |
+| **The primary rechecks repeatedly filled inodes** | One `stat` in 30 s for all caches, and one fill for each in 10 minutes instead of ten. Counted, not measured: no benchmark runs that long |
+| **The primary gives one cache's fill to the others** | The fill's system calls, goroutine and packet are paid once. With 16 caches, real fills were 18% of the primary's time in nelfs, and validations 20% |
+
+A shared fill needs no validation of its own: it is valid by the rule that a cache uses, so the feed only had to remember the latest position of each key's hash.
+
+### A share for the primary
+
+With one cache, a hot volume gains only the primary's relief. ea7e8dfa left every third mount with the primary, or every fourth with two caches, and 196d9cf5 removed that. One run each, with 640 sessions that
+kept 5,120 calls in flight, beside 16 mutators, on servers with 4 CPUs:
+
+| | `stat`/s | The primary executes | Mutations/s: without that load | Beside it |
+|---|--:|--:|--:|--:|
+| No cache | 79,000 | 99% | 3,240 | 217 |
+| One cache, and a share | 116,000 | 42% | 2,450 | 237 |
+| One cache | 105,000 | 40% | 3,990 | 1,815 |
+| Two caches | 99,000 | 1% | 4,690 | 3,870 |
+
+So a share adds little, and the primary's mutations fall to a tenth. Unexpectedly, the primary executed 40% without a share too. Mounts go there when their only cache times out or
+has not attached them, and which of those it was is not known. The share for two caches took no effect in that run, so it has no row.
+
 ## Measurements
 
 An idle 32-vCPU EPYC guest, Linux 6.18, loopback TLS. The primary and each cache have one CPU, and the volume gets hot by itself.
@@ -137,6 +167,5 @@ Its machines were noisier than those of the run with one validation in flight, s
 
 ## Limits
 
-- Each inode is filled again once a minute by each cache that uses it. With a million files in use and 16 caches, that could
-  reach 270,000 fills/s. Routing metadata by directory, or longer lifetimes for settled files, would remove it.
+- Each cache still makes one request for each name that it lacks, and one for each recently written file every 10 s.
 - A large reply is copied once more than on the primary.

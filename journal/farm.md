@@ -258,7 +258,37 @@ The load takes 111 calls instead of 174, since a symlink no longer costs one. Th
 **The question.** With caches, what do a mount, a cache and the two busy primaries spend their CPU time on, and what do they wait for, when 4,000 mounts run the job?
 Each earlier run says only how busy they were. One machine cannot say: batch sizes, queues and wake-ups all depend on the number of mounts and on the round trip.
 
+**The answer**, from one run of 5fbfe53d with system-wide profiles. Launch, compile, load and publish took 21.1, 14.8, 3.8 and 8.3 s at the median, and 44.5, 32.6, 6.0 and 9.0 s for the last worker.
+
+| Host | What it did |
+|---|---|
+| A cache, in the launch | Its tunnel's thread was 92% busy, and nelfs took 16% of its CPUs. It received 1.74 packets for each call ([the cause](cache-routing.md#runs-of-calls)) |
+| The `software` primary | nelfs took 10% of its CPUs, a third of that for validations. It executed 1% of the calls, and got twice as many pings |
+| A mount | 575 µs of CPU time for each call: 40% the FUSE request, 25% Go's scheduler, 15% receiving the reply, 9% `sysmon`, 5% the timers of hedges and heartbeats. Across those, 10% were first touches of the heap |
+| A mount, in the publish | 68% of its time was package `deadline`'s scan of `/proc` |
+| The mirrored show's primary, in the publish | On average 301 calls waited for space in the log, 446 for a flush, 90 for the standby's tree and 167 for the shared log file's lock. Ten checkpoints took 3.5 s of the 9. A fifth of its CPU time was first touches of the heap |
+
 ## Capacity against the number of caches
 
 **The question.** Do one volume's calls and bytes reach 80% of linear with 16 caches, and what gives first? And how much do runs of calls to one cache gain when the caches' links are full?
 One machine cannot say: 16 caches leave it too few CPUs for their clients, and its vCPUs share cores. The cluster has 17 servers, and enough workstations to stay partly idle.
+
+**The answer.** Yes, with caches of one CPU: each of 16 delivers 91 to 99% of the calls of each of four, and 96 to 103% of the bytes. Against the two first caches it is 66 to 71% of the calls, but those machines
+were faster without nelfs by as much. The primary had 8 CPUs, and 50 workstations ran 12 sessions each (`--mounts 12 --replicas 1 --capacity 2,4,8,16,16,16,8,4,2 --capacity-duration 4s`). Every answer was right.
+
+| Caches | `stat`, thousand/s | Render mix | MiB/s | Bare TLS: thousand requests/s; MiB/s | The primary executes, of the mix | Serial mutations/s: alone; beside the `stat` calls |
+|--:|--:|--:|--:|--:|--:|--:|
+| 2 | 19.4, 22.7 | 18.5, 19.4 | 212, 395 | 15–17; 251–317 | 1.6–2.0% | 97, 177; 369, 205 |
+| 4 | 28.7, 32.2 | 25.9, 32.2 | 611, 668 | 24–27; 473–617 | 1.4–1.8% | 109, 181; 117, 214 |
+| 8 | 62.5, 76.4 | 48.6, 60.1 | 1,254, 1,279 | 45–46; 1,090–1,100 | 1.3–1.6% | 129, 137; 101, 144 |
+| 16 | 120, 119, 111 | 98.6, 103, 110 | 2,529, 2,626, 2,465 | 81–89; 2,071–2,146 | 1.4–1.5% | 121, 134, 101; 171, 86, 74 |
+
+The median workstation was at least 79% idle, and nelfs took 13 to 22% of the primary's CPUs at 16 caches. The caches' one CPU gave first: 43% of it was nelfs, and 43% the tunnel.
+The mutation rates vary with what the hypervisor took from the primary, so they show no cost and rule out none under 40%.
+
+Two earlier runs did not reach it:
+
+- **Real mounts as the load**, 448 on 56 workstations, against caches of 3 CPUs: 243,000 and 250,000 `stat` calls/s with 16 caches, and 134,000 to 140,000 with four. The workstations were under 20% idle, so the load now uses sessions without FUSE.
+  Random MiB of one 512 MiB file gave 2,400 to 2,700 MiB/s with four caches, and 3,300 and 5,300 with 16. Each chunk of such a file has one owner, so the slowest cache probably set the pace; that was not verified, and nothing was changed.
+- **Caches and a primary of 4 CPUs**, before fills were shared: 150,000 `stat` calls/s with four caches, and 114,000, 71,000 and 247,000 with 16, while the primary was 8 to 22% idle. Its traffic suggested cold fills, but sixteen mutators also took a third of its CPUs.
+  That run was not repeated with [shared fills](caches.md#fills-at-the-primary), so their own gain is not known.

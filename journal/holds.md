@@ -52,6 +52,12 @@ Releases and pings as a share of the busy server's requests, in one run each of 
 
 The cost: for 3 s after a close, another client's resize still sends one recall, and waits up to 3 s for it if this client has just died.
 
+## Repeated grants of one file
+
+With every call an open of one file, a primary validated 1.5 million calls/s on 4 CPUs, against 3.1 million without holds. A profile had only cache misses: each open locked and searched two shards that all CPUs write.
+An account now remembers its latest grant, whose holds the table already has, and only counts a repetition; a release of that file first moves the count to the table. With an inlined search, and a pass of its own for
+finding a batch's clients, one run on two shared CPUs went from 1.3 to 2.3 million calls/s. The three changes were made together.
+
 ## Releases in the next request
 
 That option was built once the last reassertion exchanged feature bits. Each call and ping on the main connection carries the queued releases, and the server's

@@ -185,9 +185,10 @@ func TestFillIsSharedOnceWithEachOtherCache(t *testing.T) {
 	require.Less(t, shared.Inodes[2].Lifetime, first.Inodes[2].Lifetime, "a shared fill outlasts the original")
 	require.EqualValues(t, 1000, second.fillPath(filePath).Inodes[2].Attributes.AccessTime.Seconds, "a cache cannot get a new result")
 
-	require.NoError(t, exec.CommandContext(t.Context(), "chmod", "600", filepath.Join(f.export, filePath)).Run())
+	require.True(t, f.cache.fillPath("foreign").IsAbsent)
+	require.NoError(t, exec.CommandContext(t.Context(), "touch", filepath.Join(f.export, "foreign")).Run())
 	require.Contains(t, third.readChanges(), keyAll)
-	require.EqualValues(t, unix.S_IFREG|0o600, third.fillPath(filePath).Inodes[2].Attributes.Mode, "a shared fill outlasts another process's change")
+	require.False(t, third.fillPath("foreign").IsAbsent, "a shared fill outlasts another process's change")
 }
 
 func TestFillDuringChangeIsNotShared(t *testing.T) {

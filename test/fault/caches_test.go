@@ -42,8 +42,9 @@ func delayValidations(cluster *testcluster.Cluster) {
 	cluster.SetServersBlocked(0, 1, false)
 }
 
+// With several caches, the primary gives the fills of one to the others.
 func TestHistoryThroughCaches(t *testing.T) {
-	recordAndCheck(t, testcluster.Options{UsesCaches: true}, addStableTimes(workload.StartLibraryRecording), func(*testcluster.Cluster, int) { time.Sleep(time.Second) })
+	recordAndCheck(t, testcluster.Options{UsesCaches: true, CacheServers: 3}, addStableTimes(workload.StartLibraryRecording), func(*testcluster.Cluster, int) { time.Sleep(time.Second) })
 }
 
 func TestHistoryThroughCachesUnderFaults(t *testing.T) {
