@@ -134,6 +134,7 @@ func (l *Lister) scanRanges(id protocol.FileID, size uint64, visit func([]listed
 	if end, _ := unix.Seek(directory.FD, 0, io.SeekEnd); end != math.MaxInt64 || rangeCount < 2 { // see ext4_dir_llseek in Linux
 		return scanRange(directory, 0, math.MaxInt64)
 	}
+	l.tree.ReadAheadDirectory(directory, size, l.progress.RecordStep)
 	var ranges errgroup.Group
 	for index, length := uint64(0), math.MaxInt64/rangeCount+1; index < rangeCount; index++ {
 		ranges.Go(func() error {

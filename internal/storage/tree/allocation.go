@@ -33,8 +33,8 @@ type fiemapRequest struct {
 	start, length               uint64
 	_, mappedCount, capacity, _ uint32
 	extents                     [64]struct {
-		start, _, length, _, _ uint64
-		_                      [4]uint32
+		start, deviceStart, length, _, _ uint64
+		_                                [4]uint32
 	}
 }
 
@@ -42,21 +42,33 @@ const ioctlFiemap = 0xc020660b // FS_IOC_FIEMAP
 
 // ListExtents returns the parts of limits that have blocks or a delayed allocation, in order. f is not O_PATH.
 func (f *File) ListExtents(limits Extent) (extents []Extent, _ error) {
+	err := f.mapExtents(limits, func(mapped Extent, _ uint64) {
+		extents = append(extents, Extent{mapped.Start, min(mapped.End, limits.End)})
+	})
+	if err != nil {
+		return nil, err
+	}
+	return extents, nil
+}
+
+// mapExtents passes each extent that overlaps limits to visit, with the offset of its start on the device.
+func (f *File) mapExtents(limits Extent, visit func(mapped Extent, deviceStart uint64)) error {
 	for offset := limits.Start; offset < limits.End; {
 		request := fiemapRequest{start: offset, length: limits.End - offset}
 		request.capacity = uint32(len(request.extents))
 		if _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(f.FD), ioctlFiemap, uintptr(unsafe.Pointer(&request))); errno != 0 {
-			return nil, errno
+			return errno
 		}
 		for _, mapped := range request.extents[:request.mappedCount] {
-			extents = append(extents, Extent{max(mapped.start, offset), min(mapped.start+mapped.length, limits.End)})
+			start := max(mapped.start, offset)
 			offset = mapped.start + mapped.length
+			visit(Extent{start, offset}, mapped.deviceStart+start-mapped.start)
 		}
 		if request.mappedCount < request.capacity {
 			break
 		}
 	}
-	return extents, nil
+	return nil
 }
 
 // ListHoles is the complement of ListExtents. After an error, as on tmpfs, the result is all of limits.
