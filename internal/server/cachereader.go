@@ -38,7 +38,7 @@ func (p *processor) serveLink(poller *eventloop.Poller, l *cacheLink) {
 		}
 		if err == nil && l.tryHandleRequest(p.executor) {
 			if l.hasStartedJob {
-				p.waitingJobCount, p.uncountedJobCount, l.hasStartedJob = p.waitingJobCount+1, p.uncountedJobCount+1, false
+				p.waitingJobCount, p.load.JobCount, l.hasStartedJob = p.waitingJobCount+1, p.load.JobCount+1, false
 			}
 			continue
 		}
@@ -104,7 +104,7 @@ func (l *cacheLink) readRequest() error {
 	}
 	l.request, l.postponedCount = request, 0
 	l.lastHeard.Store(int64(metrics.ReadClock()))
-	l.hub.server.tuner.AddLoad(1, 0)
+	l.hub.server.tuner.AddRequest()
 	return nil
 }
 

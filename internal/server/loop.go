@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"nelmark.example/nelfs/internal/server/fairqueue"
+	"nelmark.example/nelfs/internal/server/tuning"
 	"nelmark.example/nelfs/internal/state/identity"
 	"nelmark.example/nelfs/internal/storage/readpath"
 	"nelmark.example/nelfs/internal/storage/volume"
@@ -31,8 +32,6 @@ const (
 	maxJobYieldTime = 2 * time.Millisecond
 	// maxUnawaitedJobCount jobs of a batch are left to the idle Ps of a read-bound server.
 	maxUnawaitedJobCount = 2
-	// requestCountStep requests are added to the server's count at a time, since all loops write that.
-	requestCountStep = 256
 )
 
 // processor is the server's part of one event loop. It receives a whole batch, and only then executes it,
@@ -40,15 +39,15 @@ const (
 //
 // A connection for which it would have to wait is suspended: a goroutine is its reader until its input is empty.
 type processor struct {
-	executor                                 *executor
-	ready                                    fairqueue.Queue[*connection] // those with input that wait for a turn; the poller retains their sockets
-	turns                                    []turn
-	frames                                   [][]byte // parts of input
-	input                                    []byte
-	lastJob                                  eventloop.Job // of this batch; it has not started
-	waitingJobCount                          int           // started or queued since the latest yield
-	nextYieldTime                            time.Duration
-	uncountedRequestCount, uncountedJobCount int
+	executor        *executor
+	ready           fairqueue.Queue[*connection] // those with input that wait for a turn; the poller retains their sockets
+	turns           []turn
+	frames          [][]byte // parts of input
+	input           []byte
+	lastJob         eventloop.Job // of this batch; it has not started
+	waitingJobCount int           // started or queued since the latest yield
+	nextYieldTime   time.Duration
+	load            tuning.Load // that the tuner does not have yet
 
 	// The request in execution borrows its strings from input, and the rest from these.
 	decoder codec.Codec
@@ -77,10 +76,6 @@ func (p *processor) ProcessBatch(poller *eventloop.Poller, sockets []*eventloop.
 }
 
 func (p *processor) executeBatch(poller *eventloop.Poller) (job eventloop.Job, expectsInput bool) {
-	if p.uncountedRequestCount += len(p.frames); p.uncountedRequestCount >= requestCountStep {
-		p.executor.server.tuner.AddLoad(p.uncountedRequestCount, p.uncountedJobCount)
-		p.uncountedRequestCount, p.uncountedJobCount = 0, 0
-	}
 	arrival := metrics.ReadClock()
 	p.executor.beginBatch()
 	for index := range p.turns {
@@ -95,29 +90,30 @@ func (p *processor) executeBatch(poller *eventloop.Poller) (job eventloop.Job, e
 	}
 	isAlone := len(p.turns) == 1
 	clear(p.turns)
-	isReadBound := p.executor.server.tuner.IsReadBound()
+	tuner, hasBacklog := &p.executor.server.tuner, p.ready.FindWaiting() != nil
+	tuner.AddBatch(&p.load, len(p.frames), hasBacklog)
+	isReadBound := tuner.IsReadBound()
 	expectsInput = expectsInput || isReadBound
-	isSaturated := (p.lastJob != nil || expectsInput) && rpc.IsSaturated()
+	isSaturated := (p.lastJob != nil || expectsInput || hasBacklog) && rpc.IsSaturated()
 	// A busy loop keeps its goroutine, whose successor might wait for a CPU.
 	if isSaturated || isReadBound || !isAlone {
 		p.addJob(nil)
 	}
-	if isReadBound && !isSaturated && p.waitingJobCount <= maxUnawaitedJobCount {
+	// With a backlog the loop never sleeps, so a job that returns from the disk would wait 10 ms for its preemption.
+	if p.waitingJobCount > maxUnawaitedJobCount || p.waitingJobCount > 0 && (isSaturated || !isReadBound) || isSaturated && hasBacklog {
+		p.yieldToJobs(hasBacklog)
+	} else {
 		p.waitingJobCount = 0
 	}
-	p.yieldToJobs()
 	job, p.lastJob = p.lastJob, nil
 	return job, expectsInput && !isSaturated
 }
 
 // yieldToJobs lets started jobs run, which wait for this P unless another is idle. A yield also lets every other
 // goroutine run, so while connections wait, the loop keeps its P for as long as the latest yield has exceeded maxJobYieldTime.
-func (p *processor) yieldToJobs() {
-	if p.waitingJobCount == 0 {
-		return
-	}
+func (p *processor) yieldToJobs(hasBacklog bool) {
 	start := metrics.ReadClock()
-	if start < p.nextYieldTime && p.ready.FindWaiting() != nil {
+	if start < p.nextYieldTime && hasBacklog {
 		return
 	}
 	runtime.Gosched()
@@ -201,7 +197,7 @@ func (p *processor) executeTurn(t *turn, arrival time.Duration) (hasMore bool) {
 		}
 		c.socket.Suspend()
 		c.activeCalls.Add(1)
-		p.uncountedJobCount += max(len(frames), 1)
+		p.load.JobCount += uint64(max(len(frames), 1))
 		p.addJob(suspended)
 	}
 	return false
@@ -230,7 +226,7 @@ func (p *processor) tryHandleFrame(c *connection, frame []byte, arrival time.Dur
 		return false
 	}
 	t, isAdmitted := c.tryAdmitTask(request, frame, arrival, p.executor.call.SearchedDirectory)
-	if p.uncountedJobCount++; t != nil {
+	if p.load.JobCount++; t != nil {
 		p.addJob(t)
 	} else if isAdmitted { // the calls that have the tokens may be waiting for this P
 		p.waitingJobCount++

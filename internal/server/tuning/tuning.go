@@ -28,24 +28,44 @@ const (
 	minGCPercent, maxGCPercent = 100, 800
 )
 
-// A server is read-bound while each loop gets minReadBoundRate requests a second, and at most one in minRequestsPerJob needs a
-// goroutine. That ends at half of either. A loop then never waits for a P, since there are two for each CPU, and it polls
-// instead of sleeping. With more jobs, the kernel would preempt lock holders on those Ps. See journal/tail-latency.md.
+// A server is read-bound while each loop gets minReadBoundRate requests a second, at most one in minRequestsPerJob needs a goroutine, and
+// half of them leave their loop no backlog. That ends at half of any of these. A loop then never waits for a P, since there are two for each CPU,
+// and it polls instead of sleeping. With more jobs or without idle CPUs, the kernel would preempt the jobs on those Ps. See journal/tail-latency.md.
 const minReadBoundRate, minRequestsPerJob = 6000, 32
+
+// Load is what loops have done.
+type Load struct {
+	JobCount     uint64 // goroutines for requests
+	requestCount uint64
+	backlogCount uint64 // requests of the batches after which connections were still waiting
+}
+
+// maxLocalRequestCount requests are added to a Tuner at a time, since all loops write that.
+const maxLocalRequestCount = 256
 
 // Tuner is the load of one server. Its zero value is ready.
 type Tuner struct {
-	isReadBound            atomic.Bool
-	_                      cpu.CacheLinePad
-	requestCount, jobCount atomic.Uint64 // in the current second
-	_                      cpu.CacheLinePad
+	isReadBound                          atomic.Bool
+	_                                    cpu.CacheLinePad
+	requestCount, jobCount, backlogCount atomic.Uint64 // in the current second
+	_                                    cpu.CacheLinePad
 }
 
-// AddLoad counts requests that loops have received, and the goroutines that they have started for those.
-func (t *Tuner) AddLoad(requestCount, jobCount int) {
-	t.requestCount.Add(uint64(requestCount))
-	t.jobCount.Add(uint64(jobCount))
+// AddBatch counts a loop's batch in local, which belongs to that loop, and sometimes moves all of local to t.
+func (t *Tuner) AddBatch(local *Load, requestCount int, hasBacklog bool) {
+	if local.requestCount += uint64(requestCount); hasBacklog {
+		local.backlogCount += uint64(requestCount)
+	}
+	if local.requestCount >= maxLocalRequestCount {
+		t.requestCount.Add(local.requestCount)
+		t.jobCount.Add(local.JobCount)
+		t.backlogCount.Add(local.backlogCount)
+		*local = Load{}
+	}
 }
+
+// AddRequest counts a request that is in no batch.
+func (t *Tuner) AddRequest() { t.requestCount.Add(1) }
 
 // IsReadBound reports whether the server is; see minReadBoundRate.
 func (t *Tuner) IsReadBound() bool { return t.isReadBound.Load() }
@@ -60,11 +80,11 @@ func (t *Tuner) Run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		requestRate, jobRate := t.requestCount.Swap(0), t.jobCount.Swap(0)
+		load := Load{JobCount: t.jobCount.Swap(0), requestCount: t.requestCount.Swap(0), backlogCount: t.backlogCount.Swap(0)}
 		if os.Getenv("GOGC") == "" {
-			percent = paceCollector(requestRate, percent)
+			percent = paceCollector(load.requestCount, percent)
 		}
-		t.setReadBound(isReadBound(requestRate/uint64(CPUCount), jobRate/uint64(CPUCount), t.IsReadBound()))
+		t.setReadBound(load.isReadBound(uint64(CPUCount), t.IsReadBound()))
 	}
 }
 
@@ -77,12 +97,14 @@ func growDescriptorTable() {
 	}
 }
 
-// isReadBound takes the rates of one loop.
-func isReadBound(requestRate, jobRate uint64, wasReadBound bool) bool {
+// isReadBound judges the load of one second.
+func (l Load) isReadBound(loopCount uint64, wasReadBound bool) bool {
+	factor := uint64(1)
 	if wasReadBound {
-		requestRate *= 2
+		factor = 2
 	}
-	return requestRate >= max(minReadBoundRate, minRequestsPerJob*jobRate)
+	return factor*l.requestCount >= max(minReadBoundRate*loopCount, minRequestsPerJob*l.JobCount) &&
+		2*factor*l.backlogCount <= (2*factor-1)*l.requestCount
 }
 
 func (t *Tuner) setReadBound(isReadBound bool) {

@@ -6,19 +6,22 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestServerIsReadBoundOnlyUnderManyRequestsWithFewJobs(t *testing.T) {
-	const rate = 4 * minReadBoundRate
+func TestServerIsReadBoundOnlyUnderManyRequestsWithFewJobsAndIdleTime(t *testing.T) {
+	const loopCount = 2
+	const minRate, rate = loopCount * minReadBoundRate, 4 * loopCount * minReadBoundRate
 	for _, test := range []struct {
-		requestRate, jobRate uint64
-		begins, continues    bool
+		load              Load
+		begins, continues bool
 	}{
-		{rate, rate / 100, true, true},
-		{rate, rate / 20, false, true},
-		{rate, rate / 10, false, false},
-		{minReadBoundRate - 1, 0, false, true},
-		{minReadBoundRate/2 - 1, 0, false, false},
+		{Load{requestCount: rate, JobCount: rate / 100, backlogCount: rate / 2}, true, true},
+		{Load{requestCount: rate, JobCount: rate / 20}, false, true},
+		{Load{requestCount: rate, JobCount: rate / 10}, false, false},
+		{Load{requestCount: rate, backlogCount: rate * 2 / 3}, false, true},
+		{Load{requestCount: rate, backlogCount: rate * 4 / 5}, false, false},
+		{Load{requestCount: minRate - 1}, false, true},
+		{Load{requestCount: minRate/2 - 1}, false, false},
 	} {
-		require.Equal(t, test.begins, isReadBound(test.requestRate, test.jobRate, false), "%+v", test)
-		require.Equal(t, test.continues, isReadBound(test.requestRate, test.jobRate, true), "%+v", test)
+		require.Equal(t, test.begins, test.load.isReadBound(loopCount, false), "%+v", test)
+		require.Equal(t, test.continues, test.load.isReadBound(loopCount, true), "%+v", test)
 	}
 }
