@@ -54,6 +54,7 @@ func runPauseStorm(t *testing.T, resume func(*harness)) {
 	storm.cancel()
 	_, inFlightCount := fleet.GetCounts()
 	require.GreaterOrEqual(t, inFlightCount, getClientCount()*callsPerClient)
+	mutationCount := fleet.CountRunningMutations() // reads pass waiting mutations, so a closed loop collects those
 
 	resumedAt := time.Now()
 	resume(h)
@@ -62,7 +63,7 @@ func runPauseStorm(t *testing.T, resume func(*harness)) {
 	serverTime := h.readCPUTime(h.GetPID(serverNode))
 	storm.stopLoad()
 	t.Logf("CPU time from then on: server %v, clients %v", histogram.Round(h.readCPUTime(h.GetPID(serverNode))-serverTime), histogram.Round(h.readCPUTime(os.Getpid())-clientTime))
-	t.Logf("%d calls were in flight; the storm's last one completed %v after the resume", inFlightCount, histogram.Round(time.Since(resumedAt)))
+	t.Logf("%d calls were in flight, %d of them mutations; the storm's last one completed %v after the resume", inFlightCount, mutationCount, histogram.Round(time.Since(resumedAt)))
 	time.Sleep(observation)
 	end := time.Now()
 	background.stopLoad()

@@ -6,6 +6,7 @@ import (
 	"path"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -37,6 +38,8 @@ func CloseSessions(sessions []Session) {
 
 // Client is one simulated workstation. It is safe for concurrent use.
 type Client struct {
+	runningMutationCount atomic.Int32
+
 	session   Session
 	directory string // holds the files of its mutators
 

@@ -65,6 +65,14 @@ func (f *Fleet) GetCounts() (completedCount, inFlightCount int) {
 	return int(completed), int(f.startedCount.Load() - completed)
 }
 
+// CountRunningMutations returns how many of the unfinished operations are mutations.
+func (f *Fleet) CountRunningMutations() (count int) {
+	for _, client := range f.Clients {
+		count += int(client.runningMutationCount.Load())
+	}
+	return count
+}
+
 func (f *Fleet) runOperation(client *Client, mix Mix, scheduled time.Time, timeline *Timeline) error {
 	f.startedCount.Add(1)
 	defer f.completedCount.Add(1)

@@ -79,6 +79,8 @@ func (c *Client) runOperation(mix Mix, tree *Tree, index int) error {
 	case operationMiss:
 		return c.callPath(protocol.OpOpen, makeUnseenPath(tree.GetPath(index)), 0, unix.ENOENT)
 	default:
+		c.runningMutationCount.Add(1)
+		defer c.runningMutationCount.Add(-1)
 		return c.runMutation()
 	}
 }
