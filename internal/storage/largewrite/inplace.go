@@ -196,6 +196,8 @@ func (w *InPlaceWrite) writePart(offset uint64, data []byte, partCount int, back
 	if err != nil {
 		return err
 	}
+	// The disk then works while the next parts arrive. The sync reports any error.
+	_ = unix.SyncFileRange(w.target.FD, int64(w.offset+offset), int64(len(data)), unix.SYNC_FILE_RANGE_WRITE)
 	m.FreeSpeculativeSpace()
 	m.Progress.RecordStep()
 	if err := m.Lifecycle.RunFailpoint("part-written"); err != nil {
