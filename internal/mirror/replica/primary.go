@@ -16,6 +16,7 @@ import (
 
 	"nelmark.example/nelfs/internal/mirror/health"
 	"nelmark.example/nelfs/internal/storage/volume"
+	"nelmark.example/nelfs/internal/sys/spin"
 )
 
 const (
@@ -67,7 +68,7 @@ type Primary struct {
 	reviewMu sync.Mutex // held across changes to the record
 	offerMu  sync.Mutex // held by ListSegments, before mu
 
-	mu               sync.Mutex    // also guards the attachment's fields
+	mu               spin.Mutex    // also guards the attachment's fields
 	changed          chan struct{} // closed and replaced when a batch can be fetched, payloads are synced, or an attachment ends
 	record           recordState
 	standby          *attachment // or nil

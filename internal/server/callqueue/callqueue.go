@@ -42,27 +42,30 @@ func (q *Queue) Enter(t *Ticket, owner fairqueue.Owner) (hasToken bool) {
 func (q *Queue) Leave(t *Ticket) {
 	q.regulator.noteDuration(time.Since(t.startTime))
 	q.mu.Lock()
-	defer q.mu.Unlock()
 	q.tickets.Finish(&t.item)
-	q.startWaitingLocked()
+	q.unlockAndStartWaiting()
 }
 
-func (q *Queue) startWaitingLocked() {
+// unlockAndStartWaiting starts the jobs without mu, since each can take a system call to wake a thread.
+func (q *Queue) unlockAndStartWaiting() {
+	jobs := make([]eventloop.Job, 0, 4)
 	for next := q.tickets.Start(q.Capacity); next != nil; next = q.tickets.Start(q.Capacity) {
-		next.Value.startTime = time.Now()
-		go runAfterOthers(next.Value.Job)
+		next.Value.startTime, jobs = time.Now(), append(jobs, next.Value.Job)
+	}
+	q.mu.Unlock()
+	for _, job := range jobs {
+		go runAfterOthers(job)
 	}
 }
 
 // setUserLimit returns at most how many running calls exceed limit. Zero is no limit.
 func (q *Queue) setUserLimit(limit int) (excessCount int) {
 	q.mu.Lock()
-	defer q.mu.Unlock()
 	if _, runningCount := q.tickets.GetCounts(); limit != q.tickets.UserLimit && limit != 0 {
 		excessCount = runningCount - limit
 	}
 	q.tickets.UserLimit = limit
-	q.startWaitingLocked()
+	q.unlockAndStartWaiting()
 	return excessCount
 }
 

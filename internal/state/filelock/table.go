@@ -8,9 +8,9 @@ import (
 	"math"
 	"slices"
 	"sort"
-	"sync"
 	"time"
 
+	"nelmark.example/nelfs/internal/sys/spin"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -50,7 +50,7 @@ func (h Held) overlaps(other Held) bool {
 
 // Table holds the locks of one volume. It is safe for concurrent use.
 type Table struct {
-	mutex sync.Mutex // guards all fields; never held while blocking
+	mutex spin.Mutex // guards all fields; never held while blocking
 	// Each list is in the kernel's order, which decides what F_GETLK reports:
 	// owners by their first lock, and an owner's disjoint ranges by Start.
 	// No list is empty.

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"sync"
 
+	"nelmark.example/nelfs/internal/sys/spin"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -13,7 +13,7 @@ type mountKey struct{ host, mountName string }
 
 // Table is the sessions of one volume. A mount has at most one.
 type Table struct {
-	mu         sync.Mutex
+	mu         spin.Mutex
 	byID       map[uint64]*Session
 	byMount    map[mountKey]*Session
 	hostCounts map[string]int

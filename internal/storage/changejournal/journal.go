@@ -24,6 +24,7 @@ import (
 	"nelmark.example/nelfs/internal/storage/treecopy"
 	"nelmark.example/nelfs/internal/storage/treewatch"
 	"nelmark.example/nelfs/internal/storage/wal"
+	"nelmark.example/nelfs/internal/sys/spin"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -90,7 +91,7 @@ type Journal struct {
 	savedCount   int
 	isUnwritable bool // the last Save has removed the file instead
 
-	mu           sync.Mutex
+	mu           spin.Mutex
 	periods      []period // only the last may be unestablished; there is none while the journal is discarded
 	periodNumber uint64   // the latest
 	recent       []segment

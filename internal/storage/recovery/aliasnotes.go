@@ -6,12 +6,12 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"sync"
 
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/storage/backing"
 	"nelmark.example/nelfs/internal/storage/tree"
+	"nelmark.example/nelfs/internal/sys/spin"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -23,7 +23,7 @@ const noteFormat = "%x-%x=%x-%x"
 type aliasNotes struct {
 	directory string
 
-	mu sync.Mutex // never held across a system call, for which a standby's workers would queue
+	mu spin.Mutex // never held across a system call, for which a standby's workers would queue
 	// The next note links to anchor, which is firstAnchor or, once that has too many links, a note.
 	anchor, firstAnchor string
 	kernelIDs           map[protocol.FileID]protocol.FileID

@@ -8,7 +8,6 @@ import (
 	"math"
 	"os"
 	"slices"
-	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -16,6 +15,7 @@ import (
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/storage/wal"
+	"nelmark.example/nelfs/internal/sys/spin"
 	"nelmark.example/nelfs/internal/wire/codec"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -66,7 +66,7 @@ type Follower struct {
 	ApplyErr error
 	// noted has the aliases with a note, by the number of snapshots since.
 	noted   [3][]tree.Alias
-	notedMu sync.Mutex  // guards noted among the changes of a group
+	notedMu spin.Mutex  // guards noted among the changes of a group
 	group   changeGroup // empty between calls
 	// onApplied, unless it is nil, gets the position in the primary's log up to which the tree has the records.
 	onApplied func(wal.Position)

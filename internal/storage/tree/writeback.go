@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/sys/countfilter"
+	"nelmark.example/nelfs/internal/sys/spin"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -19,7 +20,7 @@ import (
 
 // writebackTable has those descriptors. Lock order: syncMu or checkMu, then mu.
 type writebackTable struct {
-	mu         sync.Mutex // never held across a system call
+	mu         spin.Mutex // never held across a system call
 	files      map[protocol.FileID]*writtenFile
 	filter     countfilter.Filter // of the inodes of files, until their descriptors are closed; it spares other reads mu
 	syncNumber uint64             // of the latest Sync that has begun

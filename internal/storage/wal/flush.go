@@ -106,10 +106,19 @@ func (l *Log) runFlushLocked() {
 	if flush.isComplete = true; err != nil {
 		l.failLocked(fmt.Errorf("flush the log at position %d: %w", start, err))
 	}
+	var awaited []*batchFlush
 	for len(l.flushes) > 0 && l.flushes[0].isComplete {
-		l.durable.Store(l.flushes[0].end)
-		l.flushes[0].wakeWaiters()
+		if l.durable.Store(l.flushes[0].end); l.flushes[0].done != nil {
+			awaited = append(awaited, l.flushes[0])
+		}
 		l.flushes = slices.Delete(l.flushes, 0, 1)
+	}
+	if len(awaited) > 0 { // hundreds may wake, and each then appends its outcome
+		l.mutex.Unlock()
+		for _, durable := range awaited {
+			durable.wakeWaiters()
+		}
+		l.mutex.Lock()
 	}
 }
 
