@@ -14,7 +14,6 @@ import (
 	"nelmark.example/nelfs/internal/ops/doctor"
 	"nelmark.example/nelfs/internal/ops/exporter"
 	"nelmark.example/nelfs/internal/ops/repair"
-	"nelmark.example/nelfs/internal/ops/snapshot"
 	"nelmark.example/nelfs/internal/ops/trace"
 	"nelmark.example/nelfs/internal/server"
 	"nelmark.example/nelfs/internal/server/cache"
@@ -33,7 +32,7 @@ func startMountMonitoring(ctx context.Context, mountpoint string, process config
 }
 
 // startServerMonitoring serves metrics and the administrators' requests until ctx ends.
-func startServerMonitoring(ctx context.Context, settings *config.Server, credentials *pki.Credentials, routes *control.Server, service *server.Server, caches *cache.Server, snapshots *snapshot.Store, resolver *identity.Resolver, getMirrors func() failover.ServerStatus, logger *slog.Logger) {
+func startServerMonitoring(ctx context.Context, settings *config.Server, credentials *pki.Credentials, routes *control.Server, service *server.Server, caches *cache.Server, listStorageFindings func() []doctor.Finding, resolver *identity.Resolver, getMirrors func() failover.ServerStatus, logger *slog.Logger) {
 	diagnose := func() []doctor.Finding {
 		var clusterMap config.ClusterMap
 		if routes.Follower != nil {
@@ -45,7 +44,7 @@ func startServerMonitoring(ctx context.Context, settings *config.Server, credent
 	if settings.AuthorityDirectory != "" {
 		repairer = repair.Start(ctx, routes, settings.Source.GetAbsolutePath("admin.toml"), logger)
 	}
-	listFindings := func() []doctor.Finding { return slices.Concat(repairer.ListFindings(), snapshots.ListFindings()) }
+	listFindings := func() []doctor.Finding { return slices.Concat(repairer.ListFindings(), listStorageFindings()) }
 	(&admin.Service{
 		ListRepairFindings: listFindings, ReadCaching: service.ReadCacheStatistics, Cache: caches,
 		ListForeignChanges: foreignChanges.List, ListVolumes: service.ListVolumes, GetMirrors: getMirrors, GetCertificate: credentials.GetCertificate, Diagnose: diagnose, ListUserProblems: resolver.ListProblems}).Register(routes)

@@ -20,6 +20,8 @@ import (
 	"nelmark.example/nelfs/internal/mirror/coordinator"
 	"nelmark.example/nelfs/internal/mirror/failover"
 	"nelmark.example/nelfs/internal/mirror/health"
+	"nelmark.example/nelfs/internal/ops/doctor"
+	"nelmark.example/nelfs/internal/ops/quota"
 	"nelmark.example/nelfs/internal/ops/revocation"
 	"nelmark.example/nelfs/internal/ops/snapshot"
 	"nelmark.example/nelfs/internal/server"
@@ -83,7 +85,9 @@ func runServer(signalContext context.Context, configPath string) error {
 	if err != nil {
 		return err
 	}
-	manager := newManager(settings, credentials, service, etcd, volumeOptions, logger)
+	quotas := quota.NewKeeper(quota.Options{Name: credentials.GetName(), Settings: settings, Control: controlServer, Server: service, Logger: logger})
+	manager := newManager(settings, credentials, service, etcd, volumeOptions, quotas, logger)
+	quotas.Start(ctx, manager)
 	caches := startCache(credentials, volumeOptions, logger)
 	defer caches.close()
 	snapshots, err := startSnapshots(ctx, settings, credentials, controlServer, service, manager, logger)
@@ -104,10 +108,11 @@ func runServer(signalContext context.Context, configPath string) error {
 		volumeOptions.configure(clusterMap)
 		caches.reconfigure()
 		snapshots.Configure(clusterMap)
+		quotas.Configure(clusterMap)
 		manager.Configure(settings.ListVolumes(credentials.GetName(), clusterMap), clusterMap)
 	}
 	// Before configure, so that a long recovery does not look like a dead process.
-	startServerMonitoring(ctx, settings, credentials, controlServer, service, caches.Server, snapshots, resolver, failover.Register(controlServer, manager, etcd), logger)
+	startServerMonitoring(ctx, settings, credentials, controlServer, service, caches.Server, func() []doctor.Finding { return append(snapshots.ListFindings(), quotas.ListFindings()...) }, resolver, failover.Register(controlServer, manager, etcd), logger)
 	result := make(chan error, 1)
 	go func() {
 		result <- service.Serve(listener, credentials.NewListenerConfig(), buildHandlers(ctx, manager, snapshots, etcd, service, caches, &relay.Server{GetMap: volumeOptions.getMap}))
@@ -168,7 +173,7 @@ func newCoordinator(settings *config.Server, credentials *pki.Credentials, logge
 }
 
 func newManager(
-	settings *config.Server, credentials *pki.Credentials, service *server.Server, store failover.Store, volumeOptions *volumeOptionTable, logger *slog.Logger,
+	settings *config.Server, credentials *pki.Credentials, service *server.Server, store failover.Store, volumeOptions *volumeOptionTable, quotas *quota.Keeper, logger *slog.Logger,
 ) *failover.Manager {
 	return failover.NewManager(failover.Options{
 		Name: credentials.GetName(), Store: store, Logger: logger,
@@ -179,6 +184,7 @@ func newManager(
 			options := buildVolumeOptions(serverVolume)
 			options.Lease, options.Logger = settings.Lease.Duration, logger.With("volume", name)
 			options.GetLease = func() time.Duration { return volumeOptions.getOptions(name).GetLease() }
+			options.Quotas = quotas.GetQuotas(name)
 			options.WitnessPath = settings.GetWitnessPath(credentials.GetName(), name)
 			options.OnForeignChange = func(report treewatch.Report) { foreignChanges.Store(name, report) }
 			return failover.Disk{Name: name, ID: serverVolume.ID, Options: options, Server: service, CatchUpRate: settings.CatchUpRate, Monitor: health.NewMonitor(options.StateDirectory)}

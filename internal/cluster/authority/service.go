@@ -119,6 +119,9 @@ func (s *Service) changeMap(request *http.Request, clusterMap config.ClusterMap)
 		if route.MoveTarget = cmp.Or(route.MoveTarget, current.Volumes[name].MoveTarget); slices.Index(route.Servers, route.MoveTarget) != 1 {
 			route.MoveTarget = ""
 		}
+		if route.Quotas == nil {
+			route.Quotas = current.Volumes[name].Quotas
+		}
 		if route.Snapshots == nil {
 			route.Snapshots = current.Volumes[name].Snapshots
 		}

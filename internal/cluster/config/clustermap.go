@@ -72,6 +72,8 @@ type Route struct {
 	MoveTarget string `toml:"move_target,omitempty" json:",omitempty"`
 	// Snapshots are in the order of their creation. In a request to the authority nil keeps them, as for Replacement.
 	Snapshots []Snapshot `toml:"snapshots,inline,omitempty"`
+	// Quotas are those of directories. In a request to the authority nil keeps them too.
+	Quotas []Quota `toml:"quotas,inline,omitempty"`
 	VolumeOptions
 
 	// ParseClusterMap derives these from the route's key and from Servers.
@@ -123,7 +125,7 @@ func GetControlAddress(address string) string {
 	return net.JoinHostPort(host, strconv.Itoa(number+1))
 }
 
-// Clone returns a copy that shares nothing with m, and whose maps, Disks, Replacement, Snapshots and RevokedUsers are not nil.
+// Clone returns a copy that shares nothing with m, and whose maps, Disks, Replacement, Snapshots, Quotas and RevokedUsers are not nil.
 func (m ClusterMap) Clone() ClusterMap {
 	clone := m
 	clone.RootHosts, clone.Coordinators, clone.EtcdEndpoints = slices.Clone(m.RootHosts), slices.Clone(m.Coordinators), slices.Clone(m.EtcdEndpoints)
@@ -137,6 +139,7 @@ func (m ClusterMap) Clone() ClusterMap {
 	for name, route := range m.Volumes {
 		route.Servers, route.Endpoints, route.Replacement = slices.Clone(route.Servers), slices.Clone(route.Endpoints), append([]string{}, route.Replacement...)
 		route.Snapshots = append([]Snapshot{}, route.Snapshots...) // A snapshot's Servers are replaced whole.
+		route.Quotas = append([]Quota{}, route.Quotas...)
 		clone.Volumes[name] = route
 	}
 	return clone
@@ -200,6 +203,7 @@ func ParseClusterMap(origin string, text []byte) (ClusterMap, error) {
 			source.WrapError(key+".export", route.Export.Check()),
 			source.WrapError(key+".snapshots", m.checkSnapshots(route)),
 			source.WrapError(key+".snapshot_schedule", route.SnapshotSchedule.Check()),
+			source.WrapError(key+".quotas", checkQuotas(route.Quotas)),
 			route.validate(source, key),
 		)
 		if len(route.Servers) > 1 && route.IsReadOnly() {

@@ -27,6 +27,8 @@ type VolumeOptions struct {
 	Export *ExportRules `toml:"export,inline,omitempty" json:",omitempty"`
 	// SnapshotSchedule is nil if the authority takes no snapshots of the volume.
 	SnapshotSchedule *SnapshotSchedule `toml:"snapshot_schedule,inline,omitempty" json:",omitempty"`
+	// UserQuota limits each user but root, with the user quotas of each replica's file system.
+	UserQuota *QuotaLimits `toml:"user_quota,inline,omitempty" json:",omitempty"`
 	// ReadOnly is set by `nelfs volume add --read-only`, and never changed.
 	ReadOnly *bool `toml:"read_only,omitempty" json:",omitempty"`
 }
@@ -62,7 +64,7 @@ func (o VolumeOptions) GetLease() time.Duration {
 func (o VolumeOptions) ApplyTo(current VolumeOptions) VolumeOptions {
 	return VolumeOptions{
 		applyOption(o.Lease, current.Lease), applyOption(o.Caches, current.Caches), applyOption(o.RepairDelay, current.RepairDelay), applyOption(o.Export, current.Export),
-		applyOption(o.SnapshotSchedule, current.SnapshotSchedule), applyOption(o.ReadOnly, current.ReadOnly),
+		applyOption(o.SnapshotSchedule, current.SnapshotSchedule), applyOption(o.UserQuota, current.UserQuota), applyOption(o.ReadOnly, current.ReadOnly),
 	}
 }
 
@@ -95,7 +97,7 @@ func (o VolumeOptions) validate(source Source, key string) error {
 // A program refuses a map with an unknown key, and the mounts of earlier releases must keep following the map.
 // So a signed map has each newer key after "#+ ", which is a comment to them. The signature covers it like any other line.
 // Release 06d6d31 wrote revoked_users and deleted_tokens in that way.
-const newKeys = "lease|caches|repair_after|replacement|move_target|disks|export|host_groups|snapshots|snapshot_schedule|read_only"
+const newKeys = "lease|caches|repair_after|replacement|move_target|disks|export|host_groups|snapshots|snapshot_schedule|read_only|quotas|user_quota"
 
 var (
 	newKeyPattern       = regexp.MustCompile(`(?m)^(` + newKeys + `) = `)

@@ -192,13 +192,21 @@ func (fs *fileSystem) StatFs(_ <-chan struct{}, header *fuse.InHeader, out *fuse
 	if status := u.GetDeferredFailure(u.Node.Reference); !status.Ok() {
 		return status
 	}
-	// The base is the root, since the caller's directory may have been removed.
-	reply, status := fs.server.SendForThread(u.Header.Pid, &protocol.Request{Op: protocol.OpGetUsage, Caller: inode.GetCaller(header)})
+	var reply *protocol.Reply
+	send := func() (status fuse.Status) {
+		request := protocol.Request{Op: protocol.OpGetUsage, Caller: inode.GetCaller(u.Header)}
+		if attributes := fs.nodes.GetAttributes(u.Node); attributes.IsDirectory() { // it shows its quota
+			request.Target.Base = u.Node.Reference
+		}
+		// The root answers for a directory that has been removed, or is from before a restore.
+		if reply, status = fs.server.SendForThread(u.Header.Pid, &request); reply != nil && (reply.Errno == unix.ESTALE || reply.Errno == unix.EIO) {
+			reply, status = fs.server.SendForThread(u.Header.Pid, &protocol.Request{Op: protocol.OpGetUsage, Caller: request.Caller})
+		}
+		return status
+	}
+	status := send()
 	if status == fuse.EACCES {
-		status = u.retryAsOpener(func() (status fuse.Status) {
-			reply, status = fs.server.SendForThread(u.Header.Pid, &protocol.Request{Op: protocol.OpGetUsage, Caller: inode.GetCaller(u.Header)})
-			return status
-		})
+		status = u.retryAsOpener(send)
 	}
 	if !status.Ok() {
 		return status

@@ -20,6 +20,7 @@ import (
 	"nelmark.example/nelfs/internal/cluster/control"
 	"nelmark.example/nelfs/internal/cluster/pki"
 	"nelmark.example/nelfs/internal/mirror/failover"
+	"nelmark.example/nelfs/internal/ops/quota"
 	"nelmark.example/nelfs/internal/storage/volume"
 	"nelmark.example/nelfs/internal/sys/mounttable"
 )
@@ -74,6 +75,15 @@ func RegisterVolumeRoutes(server *control.Server, settings *config.Server, name 
 				return config.ServerVolume{}, err
 			}
 			replica.StateDirectory = filepath.Join(parent, replica.Volume+"@"+name)
+		}
+		if route := server.Follower.GetMap().Volumes[replica.Volume]; replica.IsStandby {
+			directory := replica.ExportDirectory
+			if _, err := os.Stat(directory); err != nil { // it is created later
+				directory = filepath.Dir(directory)
+			}
+			if err := quota.CheckFileSystem(directory, len(route.Quotas) > 0, route.UserQuota != nil); err != nil {
+				return config.ServerVolume{}, fmt.Errorf("volume %q has quotas: %w", replica.Volume, err)
+			}
 		}
 		return prepareReplica(replica, listVolumes())
 	}), pki.RoleAdmin)

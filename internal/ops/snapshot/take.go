@@ -18,8 +18,6 @@ import (
 	"nelmark.example/nelfs/internal/cluster/control"
 	"nelmark.example/nelfs/internal/cluster/pki"
 	"nelmark.example/nelfs/internal/mirror/failover"
-	"nelmark.example/nelfs/internal/storage/volume"
-	"nelmark.example/nelfs/internal/storage/wal"
 	"nelmark.example/nelfs/internal/sys/mounttable"
 )
 
@@ -39,9 +37,6 @@ const (
 	ExpectedPause = 2 * time.Second
 	// createTimeout keeps the pause far below the timeout of the calls that wait.
 	createTimeout = 10 * time.Second
-	// A pause that a running mutation delays by drainTimeout is given up, and tried again after that long.
-	drainTimeout         = 500 * time.Millisecond
-	maxPauseAttemptCount = 20
 	// standbyTimeout covers a sync of the standby's file system, or a mount of its copy.
 	standbyTimeout = 30 * time.Second
 )
@@ -122,7 +117,7 @@ func (s *Store) take(ctx context.Context, input request) (result Result, err err
 	if err := runOnBoth(routePrepare, standbyTimeout, func() error { return s.prepareCopy(input) }); err != nil {
 		return result, err
 	}
-	start, resume, err := pauseTree(ctx, served)
+	start, resume, err := served.PauseTree(ctx)
 	if err != nil {
 		return result, err
 	}
@@ -152,23 +147,6 @@ func (s *Store) take(ctx context.Context, input request) (result Result, err err
 	}
 	s.options.Logger.Info("took a snapshot", "volume", input.Volume, "snapshot", input.Name, "servers", result.Servers, "pause", result.Pause)
 	return result, nil
-}
-
-// pauseTree returns when the attempt that succeeded began.
-func pauseTree(ctx context.Context, served *volume.Volume) (start time.Time, resume func(), err error) {
-	for attempt := 1; ; attempt++ {
-		start = time.Now()
-		if resume, err = served.PauseTree(drainTimeout); !errors.Is(err, wal.ErrPauseTimeout) {
-			return start, resume, err
-		} else if attempt == maxPauseAttemptCount {
-			return start, nil, fmt.Errorf("a running change took over %v in each of %d attempts to pause the volume; see `nelfs status` and `nelfs top`", drainTimeout, attempt)
-		}
-		select {
-		case <-ctx.Done():
-			return start, nil, ctx.Err()
-		case <-time.After(drainTimeout):
-		}
-	}
 }
 
 func (s *Store) findExportDirectory(name string) (string, error) {

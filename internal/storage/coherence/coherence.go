@@ -55,6 +55,7 @@ type Manager struct {
 	resizes       resizeTable
 	lockPositions lockPositions
 	space         *reservation.Account
+	quotaAccounts sync.Map // a *reservation.Account for each tree.Quota
 }
 
 // RunSweeper forgets the owners that have released their pages, the uses of programs that have ended, and acknowledged refreshes.

@@ -83,18 +83,18 @@ func (m *Manager) makeRoomForFault(call *fscall.Call) {
 	if length := call.Request.GetStorableLength(); length == 0 || length > maxFaultSize {
 		return
 	}
-	holes, _ := m.listNeededHoles(call) // the read reports an error
+	holes, quotas, _ := m.listNeededHoles(call) // the read reports an error
 	size := tree.SumSizes(holes)
 	if size == 0 {
 		return
 	}
 	hasWaited := false
-	hasRoom := m.space.MakeRoom(size, func() time.Time {
+	beforeWait := func() time.Time {
 		call.PrepareClientWait()
 		hasWaited = true
 		return call.ClientWait.Deadline
-	})
-	if hasRoom {
+	}
+	if makeRoomInQuotas(quotas, size, beforeWait) && m.space.MakeRoom(size, beforeWait) {
 		call.ClientWait.PendingSize = size
 	}
 	if hasWaited {
@@ -102,26 +102,29 @@ func (m *Manager) makeRoomForFault(call *fscall.Call) {
 	}
 }
 
-// listNeededHoles returns the holes that stores to the pages of a read can fill.
-func (m *Manager) listNeededHoles(call *fscall.Call) ([]tree.Extent, error) {
+// listNeededHoles returns the holes that stores to the pages of a read can fill, and the quotas that those count against.
+func (m *Manager) listNeededHoles(call *fscall.Call) (holes []tree.Extent, quotas []*reservation.Account, _ error) {
 	request := call.Request
 	length := request.Length
 	if length == 0 { // the client has fetched the data ahead
 		length = request.GetStorableLength()
 	}
 	if length == 0 {
-		return nil, nil
+		return nil, nil, nil
 	}
 	file, err := m.Tree.OpenFile(m.Resolver.GetBaseID(&request.Target), unix.O_RDONLY|unix.O_NOATIME)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer file.Close()
 	if err := file.Stat(); err != nil || request.Offset >= file.Attributes.Size {
-		return nil, err
+		return nil, nil, err
 	}
 	length = min(length, protocol.MaxDataSize, file.Attributes.Size-request.Offset)
-	return m.Tree.ListNeededExtents(file, tree.Extent{Start: request.Offset, End: request.Offset + length}), nil
+	if holes = m.Tree.ListNeededExtents(file, tree.Extent{Start: request.Offset, End: request.Offset + length}); len(holes) > 0 {
+		quotas = m.listQuotaAccounts(file)
+	}
+	return holes, quotas, nil
 }
 
 // ReservePages follows a read into the page cache. It gives ENOSPC if the client may store to holes that do not fit.
@@ -130,7 +133,7 @@ func (m *Manager) ReservePages(call *fscall.Call) error {
 	if m.getPageOwner(id) == 0 || m.getOtherPageOwner(call, id) != 0 {
 		return nil
 	}
-	holes, err := m.listNeededHoles(call)
+	holes, quotas, err := m.listNeededHoles(call)
 	if err != nil {
 		return err
 	}
@@ -138,7 +141,7 @@ func (m *Manager) ReservePages(call *fscall.Call) error {
 	if storableLength > maxFaultSize {
 		spareSize = readaheadSpareSize
 	}
-	if !m.space.Reserve(id, holes, spareSize, storableLength == 0 || call.ClientWait.PendingSize > 0) {
+	if !m.space.Reserve(id, holes, spareSize, storableLength == 0 || call.ClientWait.PendingSize > 0, quotas...) {
 		return unix.ENOSPC
 	}
 	return nil

@@ -22,7 +22,7 @@ type liveExecution struct {
 	call        *fscall.Call
 	isEarly     bool // an earlyCreation, which has begun the change to its directory
 	isReordered bool // a directory got another mtime than the intent's
-	// isExemptFromLimits is set by repeatReplayedWrite, which has the exclusive use of the free space.
+	// isExemptFromLimits is set by repeatReplayedWrite and repeatWriteback, which have the exclusive use of the free space.
 	isExemptFromLimits bool
 }
 
@@ -70,6 +70,8 @@ func (e *liveExecution) runLiveCall(execute func(*fsop.Execution) error) error {
 	err := e.RunCall(execute)
 	if backing.IsDiskFull(err) && e.call.Request.Op == protocol.OpReplay {
 		return e.repeatReplayedWrite(execute)
+	} else if e.isRefusedWriteback(err) {
+		return e.repeatWriteback(execute, err)
 	}
 	return err
 }

@@ -190,7 +190,7 @@ func (r *Reader) inspectTarget(call *fscall.Call, file *tree.File, isFinal bool)
 		}
 		data, err = r.Feed.ReadLink(r.Tree, file)
 	case protocol.OpGetUsage:
-		call.Reply.Usage, err = r.Tree.GetUsage()
+		call.Reply.Usage, err = r.Tree.GetVisibleUsage(file)
 	case protocol.OpGetXattr:
 		data, err = file.ReadXattr(request.Name)
 	case protocol.OpListXattrs:

@@ -9,7 +9,7 @@
 // allocations, unless no page is reserved or a reservation was forced. Whoever would break that first
 // has the owners write back and drop their pages, which shows how much of the space they really need.
 //
-// Lock order: ledger.settleMu, a volume's key locks, ledger.mu, and then the tables that ReleaseIf consults.
+// Lock order: ledger.settleMu, a volume's key locks, the file system's ledger.mu, and then a quota's or the tables that ReleaseIf consults.
 package reservation
 
 import (
@@ -82,14 +82,19 @@ func NewAccount(device uint64, getAvailableSize func() uint64, recallPages func(
 	return &Account{ledgers.byDevice[device], getAvailableSize, recallPages}
 }
 
+// NewQuotaAccount returns an account for one quota, with a ledger of its own, for a's Reserve. The end of a reservation in a ends it there too.
+func (a *Account) NewQuotaAccount(getAvailableSize func() uint64) *Account {
+	return &Account{&ledger{files: map[fileKey]*pageSet{}}, getAvailableSize, a.recallPages}
+}
+
 // getShortfall returns how many bytes the file system lacks for all reservations and allocations, and spareSize more.
 func (a *Account) getShortfall(spareSize uint64) int64 {
 	reservedSize, pendingSize := a.ledger.reservedSize.Load(), a.ledger.pendingSize.Load()
 	return reservedSize + reservedSize/metadataRatio + minMargin + pendingSize + int64(spareSize) - int64(a.getAvailableSize())
 }
 
-// Reserve counts the pages of holes, if that leaves spareSize bytes available or isForced is set. It reports whether it did.
-func (a *Account) Reserve(file protocol.FileID, holes []tree.Extent, spareSize uint64, isForced bool) bool {
+// Reserve counts the pages of holes, if that leaves spareSize bytes available here and in each of quotas, or isForced is set. It reports whether it did.
+func (a *Account) Reserve(file protocol.FileID, holes []tree.Extent, spareSize uint64, isForced bool, quotas ...*Account) bool {
 	l, key := a.ledger, fileKey{a, file}
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -98,9 +103,15 @@ func (a *Account) Reserve(file protocol.FileID, holes []tree.Extent, spareSize u
 	if addedSize == 0 {
 		return true
 	}
-	if l.reservedSize.Add(addedSize); !isForced && a.getShortfall(spareSize) > 0 {
+	isExceeded := func(quota *Account) bool { return quota.getShortfall(spareSize+uint64(addedSize)) > 0 }
+	if l.reservedSize.Add(addedSize); !isForced && (a.getShortfall(spareSize) > 0 || slices.ContainsFunc(quotas, isExceeded)) {
 		l.reservedSize.Add(-addedSize)
 		return false
+	}
+	for _, quota := range quotas {
+		if quota.Reserve(file, holes, 0, true); !slices.Contains(pages.quotas, quota) {
+			pages.quotas = append(pages.quotas, quota)
+		}
 	}
 	pages.add(holes)
 	l.files[key] = pages
@@ -114,6 +125,9 @@ func (a *Account) Consume(file protocol.FileID, written tree.Extent) {
 	defer l.mu.Unlock()
 	if pages := l.files[fileKey{a, file}]; pages != nil {
 		l.reservedSize.Add(-pages.remove(written))
+		for _, quota := range pages.quotas {
+			quota.Consume(file, written)
+		}
 	}
 }
 
@@ -130,6 +144,9 @@ func (a *Account) ReleaseIf(file protocol.FileID, isUnused func() bool) (isRelea
 	if pages != nil {
 		l.reservedSize.Add(-pages.size)
 		delete(l.files, key)
+		for _, quota := range pages.quotas {
+			quota.Release(file)
+		}
 	}
 	return true
 }

@@ -19,6 +19,7 @@ type pageSet struct {
 	size          int64             // of those pages in bytes, plus inheritedSize
 	inheritedSize int64             // see Account.Inherit
 	isEstimate    bool              // inheritedSize has not been limited
+	quotas        []*Account        // that have reserved pages of the file too
 }
 
 // getMasks yields the word index and the bits of the pages that extents touch. They are sorted and disjoint, so no page is repeated.

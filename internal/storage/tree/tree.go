@@ -39,6 +39,7 @@ type Tree struct {
 	salt           uint64
 	mountID        int
 	rootFD         int
+	usageFD        int // see SetUsageDirectory
 	fileSystemType int64
 	mountFlags     atomic.Int64 // from statfs, at Open or RefreshMount
 	ext4Device     *os.File     // nil on other file systems
@@ -54,7 +55,7 @@ func Open(directory string) (*Tree, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open export directory %q: %w", directory, err)
 	}
-	t := &Tree{rootFD: fd}
+	t := &Tree{rootFD: fd, usageFD: fd}
 	if err := t.identifyRoot(); err != nil {
 		t.Close()
 		return nil, fmt.Errorf("export directory %q: %w", directory, err)
@@ -324,16 +325,4 @@ func (t *Tree) Sync(regularFile *File) error {
 		}
 		return unix.Fdatasync(regularFile.FD)
 	})
-}
-
-// GetUsage returns the file system's capacity.
-func (t *Tree) GetUsage() (*protocol.Usage, error) {
-	var status unix.Statfs_t
-	if err := unix.Fstatfs(t.rootFD, &status); err != nil {
-		return nil, err
-	}
-	return &protocol.Usage{
-		BlockSize: uint64(status.Frsize), BlockCount: status.Blocks, FreeBlockCount: status.Bfree,
-		AvailableBlockCount: status.Bavail, FileCount: status.Files, FreeFileCount: status.Ffree,
-	}, nil
 }

@@ -104,6 +104,13 @@ func (w *Watch) SetListener(listener func(file unix.FileHandle)) {
 	}
 }
 
+// CountOwnChange treats a change that this process has made as a foreign one, without a report.
+func (w *Watch) CountOwnChange() {
+	if w != nil {
+		w.countChange()
+	}
+}
+
 func (w *Watch) countChange() (generation uint64) {
 	w.changeCount.Add(1)
 	return w.generation.Add(1)

@@ -21,6 +21,9 @@ func (v *Volume) Mutate(call *fscall.Call) error {
 		call.SetError(unix.EINVAL)
 		return nil
 	}
+	if v.options.Quotas != nil {
+		v.options.Quotas.PrepareUser(request.Caller.UID)
+	}
 	call.BeginWork(v.progress)
 	defer call.EndWork()
 	defer v.coherence.EndAllocation(call) // after a postponed attempt that no other follows
@@ -65,7 +68,7 @@ func (v *Volume) Mutate(call *fscall.Call) error {
 // setResult fills the reply, for the first execution and for a duplicate alike.
 func (v *Volume) setResult(c *fscall.Call, result session.Result, isDuplicate bool) {
 	request, reply := c.Request, &c.Reply
-	reply.Errno, reply.Offset, reply.Count, reply.Deferral = result.Errno, result.Offset, result.Count, result.Deferral
+	reply.Errno, reply.Offset, reply.Count, reply.Deferral = v.convertQuotaError(request, result.Errno), result.Offset, result.Count, result.Deferral
 	if result.IsLate {
 		reply.Status = protocol.StatusLate
 	}

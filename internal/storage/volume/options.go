@@ -37,6 +37,7 @@ type Options struct {
 	Logger     *slog.Logger  // nil selects slog.Default
 	// GetLease, unless it is nil or returns zero, replaces Lease. It is called at each tick.
 	GetLease func() time.Duration
+	Quotas   Quotas // may be nil
 	// OnForeignChange is told of each change that another process makes in the
 	// export directory. If it is nil, there must be none while the volume is open.
 	OnForeignChange func(treewatch.Report)

@@ -155,6 +155,9 @@ func load(options Options, isNewStandby bool) (_ *Volume, err error) {
 	if v.tree, err = tree.Open(options.ExportDirectory); err != nil {
 		return nil, err
 	}
+	if !options.IsReadOnly {
+		v.tree.SetUsageDirectory(int(v.stateLock.Fd()))
+	}
 	if options.OnForeignChange != nil {
 		if v.watch, err = treewatch.Start(options.ExportDirectory, options.Logger, options.OnForeignChange); err != nil {
 			return nil, err
