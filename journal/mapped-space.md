@@ -35,4 +35,4 @@ A linker such as mold sizes its output with `ftruncate`, maps it, closes the des
 
 ## What remains
 
-Quotas need the same count for each user and project, against `quotactl`. A standby's writes on the same disk cannot be refused. See [realwork-3](bugs/realwork-3.md).
+Quotas have the same count for faults; see [quotas.md](quotas.md). A standby's writes on the same disk cannot be refused. See [realwork-3](bugs/realwork-3.md).

@@ -25,7 +25,7 @@ Project IDs were left out at first, because project 7 on the standby's disk may 
 - **Standbys of 06d6d31** have unchanged files without projects, which the ctime rule would skip. Listings therefore carry the settings, at the cost of an open and an ioctl for each file on both sides. No data is read again.
 - Sending the directory's settings with its listing, so that they precede its entries, was built and removed: no test could tell the difference, since each new entry is updated anyway.
 
-What remains: `FS_IOC_FSSETXATTR` raises no fanotify event, so a change on the primary's tree reaches a standby that is in sync only at its next catch-up. Quota limits are not copied. A quota command that goes through the log would end both.
+What remains: `FS_IOC_FSSETXATTR` raises no fanotify event, so a change on the primary's tree reaches a standby that is in sync only at its next catch-up. Limits that were set on the disk are not copied. `nelfs quota` has neither gap ([quotas.md](../quotas.md)).
 
 ## Test
 
@@ -35,5 +35,5 @@ In `internal/mirror/replica`: `TestCatchUpCopiesAppendOnlyAndImmutableFiles`, an
 
 | Group | Severity | Trigger | Result | To avoid it |
 |---|---|---|---|---|
-| Backups, restores and failover | error or delay | A failover or `volume move` | Quota limits end, since they belong to the disk | Set them on both servers |
+| Backups, restores and failover | error or delay | A failover or `volume move` | Quota limits that were set on the server's disk end | Set them with `nelfs quota` |
 | Backups, restores and failover | wrong answer | A project ID or inode flag is changed on the primary's tree, and the volume fails over before the standby's next catch-up | Both replicas have the old value | [Run `nelfs volume rescan`](../../docs/guide/mirroring.md#projects) after the change |

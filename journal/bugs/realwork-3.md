@@ -2,7 +2,7 @@
 
 State: open
 
-Fixed for space that calls through nelfs take. Open for a quota, for other users of the server's disk, and for pages that were read without a reservation.
+Fixed for space that calls through nelfs take, and for quotas. Open for other users of the server's disk, and for pages that were read without a reservation.
 
 ## Found by
 
@@ -20,7 +20,7 @@ A store reserves no space, and the writeback failed after the linker had closed 
 
 The server now reserves space for the holes that an owner reads; [mapped-space.md](../mapped-space.md) has the design and the options that lost.
 
-On a full volume, a load from a hole gives `SIGBUS` too if the process has a writable shared mapping of the file, also for root (mapping-3). Quotas were not attempted: the test kernel has no quota format.
+On a full volume, a load from a hole gives `SIGBUS` too if the process has a writable shared mapping of the file, also for root (mapping-3). Under a quota, the fault needs room in it and the writeback is exempt ([quotas.md](../quotas.md)); `TestQuotaLosesNoAcceptedStore` tests that on a kernel that has quotas.
 
 ## Test
 
@@ -30,6 +30,6 @@ On a full volume, a load from a hole gives `SIGBUS` too if the process has a wri
 
 | Group | Severity | Trigger | Result | To avoid it |
 |---|---|---|---|---|
-| Shared mappings | lost data | Between a store to a hole and its writeback, a quota is reached, or a program on the server or another volume's standby fills the disk | The store is lost; only `msync`, `fsync` and `close` report it | `fallocate` first |
+| Shared mappings | lost data | Between a store to a hole and its writeback, a program on the server or another volume's standby fills the disk | The store is lost; only `msync`, `fsync` and `close` report it | `fallocate` first |
 | Shared mappings | lost data | On a full volume, a process stores to reflinked blocks, or to a hole that a process without a writable mapping has just read, or through a mount of the second release | The store is lost; only `msync`, `fsync` and `close` report it | `fallocate` first; upgrade the mount |
 | Shared mappings | lost data | A server restarts while workstations that stay silent for 10 s have mapped files whose holes exceed three quarters of the free space, and others fill the rest | Some of those stores are lost; only `msync`, `fsync` and `close` report it | `fallocate` first |

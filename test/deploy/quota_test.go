@@ -61,7 +61,7 @@ func TestQuotaGuide(t *testing.T) {
 		store1.run("volume", "add", "shows", store1.createOpenTree(shows))
 		store1.run("volume", "add", "home", store1.createOpenTree(home))
 		ws1 := store1.startWorkstation("ws1", "nelfs:/")
-		ws1.runScript(asUser(1, "mkdir -p shows/{A/seq/inner,B}; head -c 1M /dev/zero | tee shows/A/seq/old shows/A/seq/inner/old >home/old"))
+		ws1.runScript(asUser(1, "mkdir -p shows/{A/seq/inner,B}; for path in shows/A/seq shows/A/seq/inner home; do fallocate --length 1M $path/old; done"))
 		commands := listGuideCommands(t, "quotas.md")
 		require.Len(t, commands, 5)
 
@@ -73,11 +73,11 @@ func TestQuotaGuide(t *testing.T) {
 		ws1.requireScriptFailure(quotaMessage, asUser(1, "touch shows/A/seq/inner/third; echo created; touch shows/A/seq/inner/fourth"))
 		ws1.runScript("test -e $MOUNT/shows/A/seq/inner/third")
 
-		store1.run("quota", "set", "/shows/A", "--bytes", "20M")
-		require.Equal(t, []string{"Size", "20M", "2.0G"}, strings.Fields(ws1.runScript("df -h --output=size $MOUNT/shows/A/seq $MOUNT/shows/B")))
-		const fill = "for writer in {1..8}; do dd if=/dev/zero of=shows/A/$writer bs=$((writer << 14)) 2>&1 & done | grep -c \"" + quotaMessage + "\""
-		require.Equal(t, "8", ws1.runScript(asUser(1, fill+"; head -c 30M /dev/zero >shows/B/large")))
-		require.InDelta(t, 20<<20, store1.readQuotaReport("/shows/A/1")[0].Bytes, 200<<10)
+		store1.run("quota", "set", "/shows/A", "--bytes", "12M")
+		require.Equal(t, []string{"Size", "12M", "2.0G"}, strings.Fields(ws1.runScript("df -h --output=size $MOUNT/shows/A/seq $MOUNT/shows/B")))
+		const fill = "for writer in {1..8}; do dd if=/dev/zero of=shows/A/$writer bs=$((writer << 14)) 2>&1 & done | grep -o \"" + quotaMessage + "\" | wc -l"
+		require.Equal(t, "8", ws1.runScript(asUser(1, fill+"; fallocate --length 30M shows/B/large")))
+		require.InDelta(t, 12<<20, store1.readQuotaReport("/shows/A/1")[0].Bytes, 120<<10)
 		ws1.requireScriptFailure(quotaMessage, asUser(1, "dd if=/dev/zero of=shows/A/1 bs=4M seek=9 count=1"))
 		ws1.requireScriptFailure(quotaMessage, asUser(1, "fallocate --length 30M shows/A/1"))
 

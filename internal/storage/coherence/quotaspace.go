@@ -29,9 +29,10 @@ func (m *Manager) listQuotaAccounts(file *tree.File) (accounts []*reservation.Ac
 }
 
 // makeRoomInQuotas reports whether each of quotas has room for a fault, after any recall that this needs. Concurrent faults may each get the last page.
-func makeRoomInQuotas(quotas []*reservation.Account, size uint64, beforeWait func() time.Time) bool {
+func (m *Manager) makeRoomInQuotas(quotas []*reservation.Account, size uint64, beforeWait func() time.Time) bool {
 	for _, quota := range quotas {
-		if !quota.MakeRoom(size, beforeWait) {
+		// XFS charges the blocks that it keeps beyond the ends of files, and frees them before it refuses a local fault.
+		if !quota.MakeRoom(size, beforeWait) && (m.Tree.FreeSpeculativeBlocks() != nil || !quota.MakeRoom(size, beforeWait)) {
 			return false
 		}
 		quota.EndAllocation(size)

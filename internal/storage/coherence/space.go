@@ -94,7 +94,7 @@ func (m *Manager) makeRoomForFault(call *fscall.Call) {
 		hasWaited = true
 		return call.ClientWait.Deadline
 	}
-	if makeRoomInQuotas(quotas, size, beforeWait) && m.space.MakeRoom(size, beforeWait) {
+	if m.makeRoomInQuotas(quotas, size, beforeWait) && m.space.MakeRoom(size, beforeWait) {
 		call.ClientWait.PendingSize = size
 	}
 	if hasWaited {
