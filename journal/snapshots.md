@@ -37,7 +37,7 @@ The price is that no snapshot is taken while the authority is down.
 
 The index has its own process. In the mount process, its connection would have to be part of the handoff, and a walk of that process to a snapshot would wait for itself.
 
-`stat` of a placeholder mounts nothing, and `cp -a` takes the destination's mode from it. So the map has each root's mode and owner.
+At first no `stat` of a placeholder mounted it, as with autofs, and `cp -ax` then skipped every subdirectory ([checks-2](bugs/checks-2.md)). Mounting for every `stat` would make `ls -l` mount all 38. So only a process that has just listed them gets the placeholder's attributes, which the map has.
 
 ## Two copies
 
@@ -60,5 +60,4 @@ A wrong guess: a read-only volume's state would be small by itself. It took 88 M
 ## Gaps
 
 - `volume move` does not copy snapshots. The old server keeps serving them.
-- The directories' mtimes in the standby's copy can be a moment later than the primary's, since a standby sets them at its checkpoints.
 - The index process keeps its binary through `nelfs upgrade`, until the next mount.

@@ -1,6 +1,6 @@
 # checks-1: a snapshot lacks the writes whose replay is awaited
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -14,12 +14,10 @@ Twenty appends returned, and the server was killed. A snapshot that was taken af
 
 Recovery cuts the file back to its mark. Every call on it waits for the replay, but `PauseTree` does not.
 
+## Fix
+
+A snapshot waits up to 23 s for the awaited replays, and then fails and names the hosts. Ending the replay, as a call does, would lose the writes of a mount that is only cut off.
+
 ## Test
 
-`snapshot_lacks_replayed_writes.py`, which is expected to fail.
-
-## Known issue
-
-| Group | Severity | Trigger | Result | To avoid it |
-|---|---|---|---|---|
-| Backups, restores and failover | lost data | A snapshot is taken after a crash or failover, before a writer has reconnected | The snapshot lacks that writer's last unsynced appends | Wait 23 s |
+`snapshot_lacks_replayed_writes.py`.

@@ -1,6 +1,6 @@
 # checks-2: the first copy of a snapshot skips its subdirectories
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -14,12 +14,10 @@ The tester who checked the promises of new code.
 
 `stat` of the placeholder mounts nothing, and returns the index's `st_dev`. The snapshot that the next call mounts has another.
 
+## Fix
+
+A `stat` of the placeholder mounts the snapshot, unless its process has listed the snapshots within 10 s, as `ls -l` has.
+
 ## Test
 
-`first_copy_of_snapshot_is_incomplete.py`, which is expected to fail.
-
-## Known issue
-
-| Group | Severity | Trigger | Result | To avoid it |
-|---|---|---|---|---|
-| Backups, restores and failover | wrong answer | `cp -x`, `find -xdev` or `du -x` starts at the root of a snapshot that is not mounted yet | Its subdirectories are silently left empty | `ls` the snapshot first |
+`first_copy_of_snapshot_is_incomplete.py`.

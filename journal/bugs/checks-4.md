@@ -1,6 +1,6 @@
 # checks-4: the standby's copy of a snapshot has later mtimes of directories
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -14,12 +14,10 @@ After the primary had stopped, a directory in a snapshot had an mtime 105 ms lat
 
 A standby sets the logged mtimes of directories only at a checkpoint, a comparison or a takeover. The storage command copies those that its own kernel chose.
 
+## Fix
+
+The standby sets its directories' mtimes before it runs the storage command.
+
 ## Test
 
-`snapshot_copies_differ_in_mtimes.py`, which is expected to fail.
-
-## Known issue
-
-| Group | Severity | Trigger | Result | To avoid it |
-|---|---|---|---|---|
-| Backups, restores and failover | wrong answer | A workstation reads a snapshot from the server that was the standby | Recently changed directories have a slightly later mtime |  |
+`snapshot_copies_differ_in_mtimes.py`.

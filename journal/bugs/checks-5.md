@@ -1,6 +1,6 @@
 # checks-5: a snapshot's pause delays reads of the files that a change waits for
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -14,12 +14,10 @@ With a storage command that took 8 s, a `stat` of a shared log and a listing of 
 
 A mutation waits for its reservation in the paused log while it holds its name and inode locks.
 
+## Fix
+
+A mutation that arrives during a pause waits before it takes its locks. One that was admitted, and takes over 10 ms to reach the log, can still delay reads of its files.
+
 ## Test
 
-`snapshot_delays_reads.py`, which is expected to fail.
-
-## Known issue
-
-| Group | Severity | Trigger | Result | To avoid it |
-|---|---|---|---|---|
-| Backups, restores and failover | error or delay | A change waits for a snapshot's pause | Reads of its file, and listings of its directory, wait too |  |
+`snapshot_delays_reads.py`.

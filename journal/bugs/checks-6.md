@@ -1,6 +1,6 @@
 # checks-6: a mount of a deleted snapshot times out
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -14,12 +14,10 @@ With the source `nelfs:/.snapshots/VOLUME/NAME`, each call after the deletion gi
 
 `updateSnapshots` aborts a deleted snapshot only on a mount of the whole namespace.
 
+## Fix
+
+Every mount ends the snapshots that have left the map, whatever its source.
+
 ## Test
 
-`mount_of_deleted_snapshot_times_out.py`, which is expected to fail.
-
-## Known issue
-
-| Group | Severity | Trigger | Result | To avoid it |
-|---|---|---|---|---|
-| Backups, restores and failover | error or delay | The snapshot that is a mount's source is deleted | Calls wait as in an outage | Unmount it first |
+`mount_of_deleted_snapshot_times_out.py`.

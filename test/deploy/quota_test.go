@@ -100,6 +100,7 @@ func TestQuotaGuide(t *testing.T) {
 		store1.run("quota", "set", "/shows/renamed", "--files", "none")
 		require.NotContains(t, store1.run("quota", "report"), "/shows/A")
 		ws1.runScript("mv $MOUNT/shows/renamed $MOUNT/shows/A")
+		store1.run("quota", "set", "/shows/A", "--files", "none")
 		store1.run(commands[4]...)
 		store1.run("quota", "clear", "/home")
 		ws1.runScript(asUser(1, "head -c 3M /dev/zero | tee shows/A/new >home/1; ln shows/A/seq/old shows/B/"))

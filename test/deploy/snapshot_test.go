@@ -143,19 +143,24 @@ func TestSnapshotIsMountedByItsFirstUse(t *testing.T) {
 	store1 := startShowWithSnapshots(t)
 	scripts := []string{
 		"cd $S; cat shot", "ls $S | grep -q shot; cat $S/shot", "stat $S/shot >/dev/null; echo frame", "find $S -name shot -exec cat {} +",
-		"cp -a $S $HOST/copy; test $(stat -c %a $HOST/copy) = 777; cat $HOST/copy/shot", "for count in {1..16}; do cat $S/shot 2>&1 & done | uniq",
+		"cp -a $S $HOST/copy; test $(stat -c %a $HOST/copy) = 777; cat $HOST/copy/shot", "test $(stat -c %d $S) = $(stat -c %d $S/shot); cat $S/shot",
+		"for count in {1..16}; do cat $S/shot 2>&1 & done | uniq",
 	}
 	for index := range scripts {
 		store1.run("snapshot", "create", "showA", fmt.Sprint(index))
 	}
 	ws1 := store1.startWorkstation("ws1", "nelfs:/")
-	ws1.waitForScript(fmt.Sprint("test -d $MOUNT/.snapshots/showA/", len(scripts)-1))
+	ws1.waitForScript(fmt.Sprint("ls $MOUNT/.snapshots/showA | grep -x ", len(scripts)-1))
 	for index, script := range scripts {
 		require.Equal(t, fmt.Sprint(index), ws1.runScript(countSnapshotMounts))
 		require.Equal(t, "frame", ws1.runScript(fmt.Sprintf("S=$MOUNT/.snapshots/showA/%d; %s", index, script)))
 	}
 	ws1.requireScriptFailure("No such file", "ls $MOUNT/.snapshots/showA/absent")
-	require.Equal(t, "frame", store1.startWorkstation("ws2", "nelfs:/.snapshots/showA/0").runScript("cat $MOUNT/shot"))
+	direct := store1.startWorkstation("ws2", "nelfs:/.snapshots/showA/0")
+	finish := direct.startScript("cd $MOUNT; cat shot", "cat shot || :")
+	store1.run("snapshot", "delete", "showA", "0")
+	direct.waitForLog("msg=stopping")
+	require.Regexp(t, "^frame\n.*not connected", finish())
 }
 
 func TestIdleSnapshotIsUnmounted(t *testing.T) {
@@ -243,7 +248,7 @@ func TestMirroredSnapshotIsConsistentAndOutlastsFailover(t *testing.T) {
 	describeAll := func(w *workstation) string {
 		w.waitForScript(fmt.Sprint("test -d $MOUNT/.snapshots/showA/", snapshotCount-1))
 		return w.runScript(`check() { cd $1; last=$(tail -n 1 lines); seq $last | cmp - lines; test $(($(cat counter) - last >> 1)) = 0
-			test $(tr -s 01 <large | wc -c) = 1; md5sum *; }
+			test $(tr -s 01 <large | wc -c) = 1; md5sum *; stat -c %y .; }
 			for path in $MOUNT/.snapshots/showA/*; do check $path >$HOST/sums-${path##*/} & jobs+=($!); done
 			for job in ${jobs[@]}; do wait $job; done; cat $HOST/sums-*`)
 	}

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# reproduction: bug=checks-2 set=long expected=restored=ENOENT
+# reproduction: bug=checks-2 set=long expected=pass
 """`cp -ax` of a snapshot that is not mounted yet must restore its files. CONTROL=1 lists the snapshot first."""
 import os
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# reproduction: bug=checks-6 set=long expected=read_result=ETIMEDOUT
+# reproduction: bug=checks-6 set=long expected=pass
 """A call in a deleted snapshot must give ENOTCONN, also on a mount whose source is that snapshot."""
 import time
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# reproduction: bug=checks-4 set=long expected=mtime_difference_ns=-?[1-9]
+# reproduction: bug=checks-4 set=long expected=pass
 """The standby's copy of a snapshot must have the directories' mtimes that the volume had."""
 import os
 import signal

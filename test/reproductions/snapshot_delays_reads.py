@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# reproduction: bug=checks-5 set=long expected=stat_waited=True
+# reproduction: bug=checks-5 set=long expected=pass
 """Reads must continue while the storage command runs, also those of a file whose change waits for it.
 
 The storage command here waits until the stat has returned, or until its own timeout of 10 s.

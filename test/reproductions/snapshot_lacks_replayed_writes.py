@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# reproduction: bug=checks-1 set=long expected=snapshot_size=\d+ volume_size=200
+# reproduction: bug=checks-1 set=long expected=pass
 """A snapshot must have every write that had returned, also if its writer has yet to replay it after a crash of the server.
 
 The server is killed directly after the appends, which are therefore deferred. The mount is paused for the first 3 s of the snapshot.

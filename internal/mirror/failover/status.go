@@ -110,6 +110,18 @@ func (m *Manager) Compare(ctx context.Context, name string) (replica.Report, err
 	return replica.Report{}, errors.New("this server is not the volume's standby")
 }
 
+// SettleStandby completes this standby's tree of the named volume, whose directories get their mtimes late.
+func (m *Manager) SettleStandby(name string) error {
+	r, err := m.findMirrored(name)
+	if err != nil {
+		return err
+	}
+	if follower, isReal := r.getState().follower.(*replica.Follower); isReal {
+		return follower.Settle()
+	}
+	return errors.New("this server is not the volume's standby")
+}
+
 // Rescan makes the standby of the named volume, whose primary this server is, catch up by a scan.
 func (m *Manager) Rescan(name string) error {
 	r, err := m.findMirrored(name)

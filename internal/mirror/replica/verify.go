@@ -33,6 +33,15 @@ func (f *Follower) Verify(ctx context.Context) (Report, error) {
 	}
 }
 
+// Settle is volume.Standby.Settle, while the standby follows a primary.
+func (f *Follower) Settle() error {
+	if f.beginVerification() == nil {
+		return errNotFollowing
+	}
+	defer f.verifications.Done()
+	return f.standby.Settle()
+}
+
 // beginVerification returns the current attachment, or nil. The caller must then end one of f.verifications.
 func (f *Follower) beginVerification() *remote {
 	f.mu.Lock()

@@ -177,7 +177,7 @@ func TakeOver(options Options, parent *Parent, version int) (_ *Process, err err
 // checkVolumes fails if one of the predecessor's volumes is not in clusterMap.
 func checkVolumes(volumes []fusefs.VolumeState, clusterMap config.ClusterMap) error {
 	for _, volume := range volumes {
-		if _, exists := clusterMap.Volumes[volume.Client.Volume]; !exists && !config.IsSnapshotName(volume.Client.Volume) { // updateSnapshots ends a deleted one
+		if _, exists := clusterMap.Volumes[volume.Client.Volume]; !exists && !config.IsSnapshotName(volume.Client.Volume) { // abortDeletedSnapshots ends a deleted one
 			return fmt.Errorf("volume %s is mounted, but no longer in the cluster map; unmount it first", volume.Client.Volume)
 		}
 	}

@@ -157,6 +157,7 @@ func (p *Process) Run(ctx context.Context) error {
 		case <-p.namespace.Ended():
 		case <-p.mapChanged:
 			p.reconnectChanged()
+			p.abortDeletedSnapshots()
 		case <-p.snapshots.expiry:
 			p.expireSnapshots()
 		case <-retry:
@@ -176,10 +177,12 @@ func (p *Process) Run(ctx context.Context) error {
 	}
 }
 
-func (p *Process) stop() error {
+func (p *Process) stop() (err error) {
 	p.options.Logger.Info("stopping", "mountpoint", p.mountpoint)
 	defer p.stopWatchdog()
-	err := p.namespace.Unmount()
+	if !p.snapshots.isSourceDeleted {
+		err = p.namespace.Unmount()
+	}
 	p.closeSessions(p.namespace.ListVolumes())
 	p.closing.Wait()
 	return err

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -38,8 +39,10 @@ const (
 
 // snapshotState is used by the goroutine of Run.
 type snapshotState struct {
-	hasSeenIndex bool             // if the index is then absent, somebody else has unmounted it
-	expiry       <-chan time.Time // nil while no snapshot is mounted
+	hasSeenIndex bool // if the index is then absent, somebody else has unmounted it
+	// isSourceDeleted: the mount was of one snapshot. It stays and gives ENOTCONN, since programs would take an empty directory for its content.
+	isSourceDeleted bool
+	expiry          <-chan time.Time // nil while no snapshot is mounted
 }
 
 // findSnapshotAt returns the snapshot that namespacePath is in, and the rest of that path.
@@ -132,25 +135,31 @@ func (p *Process) expireSnapshots() {
 	}
 }
 
-// updateSnapshots detaches those that have left the map, and mounts or unmounts the index.
-func (p *Process) updateSnapshots() (problems error) {
+// abortDeletedSnapshots ends those that have left the map, whose calls would wait for a server that never answers.
+func (p *Process) abortDeletedSnapshots() {
+	for _, volume := range p.namespace.ListVolumes() {
+		name := volume.Client.GetVolume()
+		if _, exists := p.getClusterMap().FindRoute(name); exists || !config.IsSnapshotName(name) {
+			continue
+		}
+		p.snapshots.isSourceDeleted = volume.Path == "/"
+		if err := p.namespace.Abort(volume.Client); err != nil {
+			p.options.Logger.Warn("cannot end the mount of a deleted snapshot", "volume", name, "error", err, "remedy", "unmount it with `umount --force`")
+		}
+	}
+}
+
+// updateSnapshots schedules the expiry of the mounted ones, and mounts or unmounts the index.
+func (p *Process) updateSnapshots() error {
 	if p.path != "/" {
 		return nil
 	}
-	clusterMap, visible := p.getClusterMap(), p.getVisibleMap()
-	for _, volume := range p.namespace.ListVolumes() {
-		if name := volume.Client.GetVolume(); config.IsSnapshotName(name) {
-			if p.snapshots.expiry == nil {
-				p.snapshots.expiry = time.After(cmp.Or(p.options.Settings.SnapshotIdleTimeout.Duration, defaultSnapshotIdleTimeout))
-			}
-			// Its calls would wait for a server that never answers.
-			if _, exists := clusterMap.FindRoute(name); !exists {
-				problems = errors.Join(problems, p.namespace.Abort(volume.Client))
-			}
-		}
+	isSnapshot := func(volume fusefs.Volume) bool { return config.IsSnapshotName(volume.Client.GetVolume()) }
+	if p.snapshots.expiry == nil && slices.ContainsFunc(p.namespace.ListVolumes(), isSnapshot) {
+		p.snapshots.expiry = time.After(cmp.Or(p.options.Settings.SnapshotIdleTimeout.Duration, defaultSnapshotIdleTimeout))
 	}
-	isExpected := len(listSnapshots(visible, "")) > 0 && visible.CheckSnapshotRoot() == nil
-	return errors.Join(problems, p.updateSnapshotIndex(isExpected))
+	visible := p.getVisibleMap()
+	return p.updateSnapshotIndex(len(listSnapshots(visible, "")) > 0 && visible.CheckSnapshotRoot() == nil)
 }
 
 func (p *Process) updateSnapshotIndex(isExpected bool) error {
@@ -224,7 +233,7 @@ func RunSnapshotIndex(ctx context.Context, mountpoint, source string) error {
 	if err != nil {
 		return err
 	}
-	wait, err := snapshotindex.Mount(filepath.Join(mountpoint, config.SnapshotRoot), source, snapshotSource(mountpoint))
+	wait, err := snapshotindex.Mount(filepath.Join(mountpoint, config.SnapshotRoot), source, &snapshotSource{mountpoint: mountpoint})
 	if err := parent.Report(err); err != nil {
 		return err
 	}
@@ -239,14 +248,19 @@ func RunSnapshotIndex(ctx context.Context, mountpoint, source string) error {
 }
 
 // snapshotSource is the snapshotindex.Source of a mountpoint.
-type snapshotSource string
+type snapshotSource struct {
+	mountpoint string
+	processID  atomic.Uint32 // of the latest mount process to be asked
+}
 
-func (s snapshotSource) List(volume string) ([]snapshotindex.Entry, error) {
+func (s *snapshotSource) GetProcessID() uint32 { return s.processID.Load() }
+
+func (s *snapshotSource) List(volume string) ([]snapshotindex.Entry, error) {
 	reply, err := s.call(snapshotListTimeout, controlRequest{Operation: listSnapshotsOperation, Volume: volume})
 	return reply.Entries, err
 }
 
-func (s snapshotSource) Mount(volume, snapshot string) error {
+func (s *snapshotSource) Mount(volume, snapshot string) error {
 	request := controlRequest{Operation: mountSnapshotOperation, Volume: volume, Snapshot: snapshot}
 	if _, err := s.call(controlTimeout, request); err == nil {
 		return nil
@@ -256,11 +270,12 @@ func (s snapshotSource) Mount(volume, snapshot string) error {
 }
 
 // call returns the first successful reply. After `umount --lazy`, several processes have one mountpoint.
-func (s snapshotSource) call(timeout time.Duration, request controlRequest) (reply controlReply, _ error) {
-	processes, err := connectToProcesses(getSocketPrefix(string(s)))
+func (s *snapshotSource) call(timeout time.Duration, request controlRequest) (reply controlReply, _ error) {
+	processes, err := connectToProcesses(getSocketPrefix(s.mountpoint))
 	err = cmp.Or(err, errors.New("the mount process does not run"))
 	for _, process := range processes {
 		if err != nil {
+			s.processID.Store(uint32(process.pid))
 			reply, err = process.callWithin(timeout, request)
 		}
 		process.Close()

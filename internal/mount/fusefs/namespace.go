@@ -299,7 +299,7 @@ func (n *Namespace) Remove(path string) error {
 	return nil
 }
 
-// Abort detaches the volume of aborted. Programs that still use it get ENOTCONN, or SIGBUS from a mapping.
+// Abort ends the volume of aborted, and detaches it unless it is the whole mount. Programs that still use it get ENOTCONN, or SIGBUS from a mapping.
 func (n *Namespace) Abort(aborted *client.Client) error {
 	volume := n.volumes[slices.IndexFunc(n.volumes, func(volume *mountedVolume) bool { return volume.Client == aborted })]
 	files, err := fusectl.OpenAbortFiles([]uint64{volume.fs.device.GetNumber()})
@@ -311,7 +311,7 @@ func (n *Namespace) Abort(aborted *client.Client) error {
 		return nil
 	default:
 	}
-	if volume.IsRemoved = true; volume.isAttached() {
+	if volume.IsRemoved = true; n.root != nil && volume.isAttached() {
 		_ = unmount(n.getPath(volume.Volume), unix.MNT_DETACH) // a walk that finds the mountpoint gone detaches it too
 	}
 	return errors.Join(err, fusectl.Abort(files))

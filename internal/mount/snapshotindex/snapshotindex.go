@@ -1,8 +1,9 @@
 // Package snapshotindex is the FUSE file system at /.snapshots. It lists VOLUME/NAME
 // directories without a server, and has a snapshot mounted on one when a program enters it.
 //
-// It does the job of autofs, which not every kernel has. Like autofs, it mounts nothing for a
-// stat of NAME itself, so `ls -l` of a volume's snapshots is free.
+// It does the job of autofs, which not every kernel has. A stat of NAME mounts it too, since a
+// program such as `cp -x` relies on its device. Only a process that has just listed the volume's
+// snapshots gets the placeholder's attributes instead, so `ls -l` is free.
 //
 // A request inside a placeholder cannot wait for the mount: the kernel holds the placeholder's
 // lock, which mount(2) needs, and the walk has passed the mountpoint already. So it starts the mount, and
@@ -15,6 +16,7 @@ package snapshotindex
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"syscall"
@@ -23,6 +25,8 @@ import (
 	"github.com/hanwen/go-fuse/v2/fs"
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/sys/procstatus"
 )
 
 const (
@@ -32,6 +36,8 @@ const (
 
 	// cacheTimeout is how long the kernel may show a name that is no longer listed.
 	cacheTimeout = time.Second
+	// listingTimeout is how long after its listing a process's stat mounts nothing.
+	listingTimeout = 10 * time.Second
 	// mountTimeout also ends the deadlock of a retry whose dentry was evicted meanwhile, which would block the mount's own walk.
 	mountTimeout = 20 * time.Second
 )
@@ -51,12 +57,13 @@ type Source interface {
 	List(volume string) ([]Entry, error)
 	// Mount succeeds if the snapshot is mounted already.
 	Mount(volume, snapshot string) error
+	GetProcessID() uint32
 }
 
 // Mount serves the index at path, and returns a function that waits until it has been unmounted.
 func Mount(path, sourceName string, source Source) (wait func(), _ error) {
 	server, err := fs.Mount(path, &directory{source: source, node: node{entry: Entry{Mode: 0o555, Time: time.Now()}}}, &fs.Options{
-		EntryTimeout: new(cacheTimeout), AttrTimeout: new(cacheTimeout), NullPermissions: true,
+		EntryTimeout: new(cacheTimeout), NullPermissions: true,
 		MountOptions: fuse.MountOptions{
 			AllowOther: true, FsName: sourceName, Name: subtype, DisableReadDirPlus: true, DisableXAttrs: true, MaxWrite: 4096,
 			DirectMountStrict: true, DirectMountFlags: unix.MS_RDONLY | unix.MS_NODEV | unix.MS_NOSUID | unix.MS_NOEXEC,
@@ -71,7 +78,7 @@ func Mount(path, sourceName string, source Source) (wait func(), _ error) {
 // node is what all directories have in common.
 type node struct {
 	fs.Inode
-	mu    sync.Mutex // guards entry, and the fields of a placeholder
+	mu    sync.Mutex // guards entry, and the changing fields of a directory or placeholder
 	entry Entry
 }
 
@@ -93,11 +100,34 @@ func (n *node) Getattr(_ context.Context, _ fs.FileHandle, out *fuse.AttrOut) sy
 // directory is the root if volume is empty, and otherwise has that volume's placeholders.
 type directory struct {
 	node
-	source Source
-	volume string
+	source       Source
+	volume       string
+	listingTimes map[uint32]time.Time // by process ID
 }
 
-func (d *directory) Readdir(context.Context) (fs.DirStream, syscall.Errno) {
+// readProcessID returns zero if the requesting thread is in another PID namespace, or has been killed.
+func readProcessID(ctx context.Context) uint32 {
+	return procstatus.ReadID(getThreadID(ctx), "Tgid")
+}
+
+func (d *directory) noteListing(process uint32) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	maps.DeleteFunc(d.listingTimes, func(_ uint32, listed time.Time) bool { return time.Since(listed) > listingTimeout })
+	d.listingTimes[process] = time.Now()
+}
+
+// isBrowsing reports whether a stat by process must not mount a snapshot. The mount process would wait for itself.
+func (d *directory) isBrowsing(process uint32) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return time.Since(d.listingTimes[process]) <= listingTimeout || process == d.source.GetProcessID()
+}
+
+func (d *directory) Readdir(ctx context.Context) (fs.DirStream, syscall.Errno) {
+	if d.volume != "" {
+		d.noteListing(readProcessID(ctx))
+	}
 	entries, err := d.source.List(d.volume)
 	if err != nil {
 		return nil, unix.ENOTCONN
@@ -138,9 +168,9 @@ func getNode(inode *fs.Inode) *node {
 }
 
 func (d *directory) addChild(ctx context.Context, name string) *fs.Inode {
-	var operations fs.InodeEmbedder = &directory{source: d.source, volume: name}
+	var operations fs.InodeEmbedder = &directory{source: d.source, volume: name, listingTimes: map[uint32]time.Time{}}
 	if d.volume != "" {
-		operations = &placeholder{mount: func() error { return d.source.Mount(d.volume, name) }, retries: map[uint32]*attempt{}}
+		operations = &placeholder{parent: d, name: name, retries: map[uint32]*attempt{}}
 	}
 	return d.NewInode(ctx, operations, fs.StableAttr{Mode: unix.S_IFDIR})
 }
@@ -148,12 +178,13 @@ func (d *directory) addChild(ctx context.Context, name string) *fs.Inode {
 // placeholder is the directory on which a snapshot is mounted.
 type placeholder struct {
 	node
-	mount   func() error
+	parent  *directory
+	name    string
 	running *attempt            // or nil
 	retries map[uint32]*attempt // by the ID of each thread that has got ESTALE
 }
 
-// attempt is one call of placeholder.mount.
+// attempt is one call of Source.Mount.
 type attempt struct {
 	done chan struct{}
 	err  error // set before done is closed
@@ -192,7 +223,7 @@ func (p *placeholder) startMount(ctx context.Context) syscall.Errno {
 
 func (p *placeholder) runAttempt(running *attempt) {
 	result := make(chan error, 1)
-	go func() { result <- p.mount() }()
+	go func() { result <- p.parent.source.Mount(p.parent.volume, p.name) }()
 	select {
 	case running.err = <-result:
 	case <-time.After(mountTimeout):
@@ -218,6 +249,13 @@ func (p *placeholder) waitForMount(ctx context.Context) {
 
 func (p *placeholder) Lookup(ctx context.Context, _ string, _ *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
 	return nil, p.startMount(ctx)
+}
+
+func (p *placeholder) Getattr(ctx context.Context, file fs.FileHandle, out *fuse.AttrOut) syscall.Errno {
+	if p.parent.isBrowsing(readProcessID(ctx)) {
+		return p.node.Getattr(ctx, file, out)
+	}
+	return p.startMount(ctx)
 }
 
 func (p *placeholder) Opendir(ctx context.Context) syscall.Errno { return p.startMount(ctx) }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"path"
 	"slices"
+	"strings"
 	"time"
 
 	"nelmark.example/nelfs/internal/cluster/config"
@@ -157,6 +158,11 @@ func Set(ctx context.Context, admin *control.Follower, namespacePath string, cha
 				index, route.Quotas = len(route.Quotas), append(route.Quotas, config.Quota{ProjectID: config.FirstProjectID + uint32(version)})
 			}
 			quota = route.Quotas[index]
+			for other := range route.Quotas { // The quotas inside a renamed directory have moved with it.
+				if rest, isInside := strings.CutPrefix(route.Quotas[other].Path, quota.Path+"/"); isInside && quota.Path != "" {
+					route.Quotas[other].Path = path.Join(t.path, rest)
+				}
+			}
 			quota.Path, quota.QuotaLimits = t.path, applyLimits(quota.QuotaLimits, change.Bytes, change.Files)
 			route.Quotas[index] = quota
 		}

@@ -64,7 +64,12 @@ func (s *Store) registerRoutes() {
 	}), pki.RoleAdmin)
 	for route, runStep := range map[string]func(context.Context, request) error{
 		routePrepare: func(_ context.Context, input request) error { return s.prepareCopy(input) },
-		routeCreate:  s.createCopy,
+		routeCreate: func(ctx context.Context, input request) error {
+			if err := s.options.Mirrors.SettleStandby(input.Volume); err != nil {
+				return err
+			}
+			return s.createCopy(ctx, input)
+		},
 		routeDiscard: func(_ context.Context, input request) error { s.discardCopy(input); return nil },
 		routeVerify: func(ctx context.Context, input request) error {
 			_, err := s.verifyCopy(ctx, input)
@@ -82,11 +87,14 @@ func (s *Store) registerRoutes() {
 
 // take makes a copy here, and one with the same content on an in-sync standby. The caller adds them to the map.
 func (s *Store) take(ctx context.Context, input request) (result Result, err error) {
-	input.Time = time.Now().UnixMilli()
-	served, before := s.options.Server.ListVolumes()[input.Volume], s.options.Mirrors.GetStatus()[input.Volume]
+	served := s.options.Server.ListVolumes()[input.Volume]
 	if served == nil {
 		return result, fmt.Errorf("this server does not serve volume %q; see `nelfs status`", input.Volume)
+	} else if err := served.WaitForReplays(ctx); err != nil {
+		return result, err
 	}
+	input.Time = time.Now().UnixMilli()
+	before := s.options.Mirrors.GetStatus()[input.Volume]
 	var standbyErr error
 	if before.Role == failover.RolePrimary && !before.IsInSync {
 		standbyErr = errors.New("it is not in sync")

@@ -42,6 +42,7 @@ func (v *Volume) Mutate(call *fscall.Call) error {
 		if request.Op == protocol.OpLock {
 			return v.coherence.ChangeLock(call)
 		}
+		v.waitForResume()
 		v.link.BeginMutation(call)
 		defer v.link.EndMutation(call)
 		noted := v.coherence.MakeChangeSet(call)

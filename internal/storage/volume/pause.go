@@ -16,12 +16,40 @@ const (
 	maxPauseAttemptCount = 20
 )
 
-// PauseTree returns once no mutation is half done, and the tree has every call that has returned,
-// as has that of an in-sync standby. Reads continue, and later mutations wait from start until resume is called.
+// pauseAdmissionDelay lets the mutations that have just passed waitForResume reach the log. One that
+// is slower waits for the log with its locks, and so delays the reads of its files.
+const pauseAdmissionDelay = 10 * time.Millisecond
+
+// WaitForReplays returns nil once the tree has the writes that were acknowledged before this start. Unlike a
+// call, it never ends a replay as failed, which would lose the writes of a mount that is only cut off.
+func (v *Volume) WaitForReplays(ctx context.Context) error {
+	const pollInterval = 50 * time.Millisecond
+	for start := time.Now(); ; {
+		var hosts []string
+		for _, id := range v.state.Marks.ListAwaited() {
+			if writer := v.state.Sessions.Get(id); writer != nil {
+				hosts = append(hosts, writer.Host)
+			}
+		}
+		if len(hosts) == 0 {
+			return nil
+		} else if time.Since(start) > v.options.ReplayTimeout {
+			return fmt.Errorf("the volume lacks writes that %q must repeat since its restart; wait until they return, or run `nelfs evict` for those that are off", hosts)
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(pollInterval):
+		}
+	}
+}
+
+// PauseTree returns once no mutation is half done, and the tree has every call that has returned except those of
+// WaitForReplays, as has that of an in-sync standby.
+// Later mutations wait from start until resume is called.
 func (v *Volume) PauseTree(ctx context.Context) (start time.Time, resume func(), err error) {
 	for attempt := 1; ; attempt++ {
-		start = time.Now()
-		if resume, err = v.tryPauseTree(); !errors.Is(err, wal.ErrPauseTimeout) {
+		if start, resume, err = v.tryPauseTree(); !errors.Is(err, wal.ErrPauseTimeout) {
 			return start, resume, err
 		} else if attempt == maxPauseAttemptCount {
 			return start, nil, fmt.Errorf("a running change took over %v in each of %d attempts to pause the volume; see `nelfs status` and `nelfs top`", pauseDrainTimeout, attempt)
@@ -34,20 +62,35 @@ func (v *Volume) PauseTree(ctx context.Context) (start time.Time, resume func(),
 	}
 }
 
-func (v *Volume) tryPauseTree() (resume func(), _ error) {
+func (v *Volume) tryPauseTree() (start time.Time, resume func(), _ error) {
+	v.pauseMu.Lock()
+	start, resumed := time.Now(), make(chan struct{})
+	v.resumed.Store(&resumed)
+	time.Sleep(pauseAdmissionDelay)
 	readmitWrites := v.largeWrites.ExcludeWrites()
 	resumeLog, err := v.log.Pause(pauseDrainTimeout)
-	if err != nil {
-		readmitWrites()
-		return nil, err
-	}
 	resume = func() {
-		resumeLog()
+		if resumeLog != nil {
+			resumeLog()
+		}
 		readmitWrites()
+		v.resumed.Store(nil)
+		close(resumed)
+		v.pauseMu.Unlock()
 	}
-	if err := cmp.Or(v.waitForStandbyTree(v.records.GetLastPosition(), true), v.lifecycle.Err()); err != nil {
+	if err == nil {
+		err = cmp.Or(v.waitForStandbyTree(v.records.GetLastPosition(), true), v.lifecycle.Err())
+	}
+	if err != nil {
 		resume()
-		return nil, err
+		return start, nil, err
 	}
-	return resume, nil
+	return start, resume, nil
+}
+
+// waitForResume precedes a mutation's name and inode locks, so that reads continue during a pause.
+func (v *Volume) waitForResume() {
+	if resumed := v.resumed.Load(); resumed != nil {
+		v.lifecycle.WaitForSignal(*resumed, nil)
+	}
 }

@@ -106,6 +106,10 @@ type Volume struct {
 	largeWrites *largewrite.Manager
 	committer   *commit.Committer
 
+	// resumed is nil unless PauseTree holds new mutations back, until it is closed. pauseMu is held from a pause to its resume.
+	resumed atomic.Pointer[chan struct{}]
+	pauseMu sync.Mutex
+
 	primaryLease
 	isProbing    atomic.Bool  // see probeStalledLog
 	slowLeaseEnd atomic.Int64 // until when, by ReadClock, SlowLeases applies
