@@ -28,6 +28,7 @@ type Follower struct {
 	file        string
 	credentials *pki.Credentials
 	logger      *slog.Logger
+	lastSource  config.Endpoint // the server that fetchNext asked last; only Follow's refresh goroutine uses it
 
 	mutex sync.Mutex // guards the fields below; taken after the flock
 	text  []byte     // the content of file that current was built from

@@ -87,6 +87,9 @@ func (f *Follower) fetchNext(ctx context.Context, failureCount int) error {
 		_ = f.credentials.ReloadCertificate() // A revoked host may have joined again.
 	}
 	source, wait := sources[0], maxMapWait
+	if failureCount > 0 && source == f.lastSource { // A server that hangs would take a second timeout.
+		source = sources[len(sources)-1]
+	}
 	if authority := current.GetEndpoint(current.Authority); pki.GetRole(f.credentials.GetCertificate()) == pki.RoleServer && slices.Contains(sources, authority) {
 		if failureCount%2 == 0 {
 			source = authority
@@ -94,6 +97,7 @@ func (f *Follower) fetchNext(ctx context.Context, failureCount int) error {
 			wait = catchUpTimeout // and then return to the authority
 		}
 	}
+	f.lastSource = source
 	ctx, cancel := context.WithTimeout(ctx, wait+requestTimeout)
 	defer cancel()
 	err := f.exchangeMaps(ctx, source, wait)
