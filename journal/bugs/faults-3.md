@@ -26,4 +26,4 @@ None built. A short count needs each part flushed by itself, and would still be 
 
 | Group | Severity | Trigger | Result | To avoid it |
 |---|---|---|---|---|
-| Outages and slow links | wrong answer | An outage fails a `copy_file_range` of over 1 MiB | It gives `ETIMEDOUT`, and the target has a part of the range | Repeat the whole copy |
+| Outages and slow links | wrong answer | An outage fails a `copy_file_range` of over 1 MiB | It gives `ETIMEDOUT` or `EIO`, and the target has a part of the range | Repeat the whole copy |

@@ -22,7 +22,7 @@ Without BPF that case remains, as does that of callers outside the PID namespace
 
 ## Test
 
-`TestSymlinkChainThroughManyShortOutages` in `test/fault`. `short_outages_exceed_timeout.py` shows the last case.
+`TestSymlinkChainThroughManyShortOutages` in `test/fault`. `short_outages_exceed_timeout.py` shows the last case with absolute symlinks, since relative ones take one round trip in all.
 
 ## Known issue
 

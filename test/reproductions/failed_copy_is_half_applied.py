@@ -1,8 +1,9 @@
 #!/usr/bin/python3
-# reproduction: bug=faults-3 set=long expected=result=ETIMEDOUT target_offset=0 target_size=[1-9]
+# reproduction: bug=faults-3 set=long expected=result=(ETIMEDOUT|EIO) target_offset=0 target_size=[1-9]
 """faults-3: a copy_file_range that an outage fails returns -1, and has copied a part of its range.
 
 The server is paused for 27 s once the target has its first bytes. CONTROL=1 pauses it for 5 s.
+The error is ETIMEDOUT if the pause meets a read or the flush, and EIO if it meets a write.
 """
 import concurrent.futures
 import os

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 # reproduction: bug=journal-35 set=long expected=call_seconds=\d+ errors={}
-"""A path through 35 symlinks takes over 30 s of repeated outages, each of 1.5 s, without an error."""
+"""A path through 35 absolute symlinks takes over 30 s of repeated outages, each of 1.5 s, without an error."""
 import os
 import signal
 import sys
@@ -24,7 +24,7 @@ def run_scenario():
     with Cluster(1, 1, ["--delay", "100ms"]) as cluster:
         write_file(cluster.get_path(0, "0"))
         for index in range(LINK_COUNT):
-            os.symlink(str(index), cluster.get_path(0, str(index + 1)))
+            os.symlink(cluster.get_path(0, str(index)), cluster.get_path(0, str(index + 1)))
         caller = cluster.start_child(measure_calls, lambda: os.stat(cluster.get_path(0, str(LINK_COUNT))), 0.001)
         pause_repeatedly(cluster)
         result = cluster.wait_for_result(caller)
