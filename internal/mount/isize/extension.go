@@ -3,6 +3,7 @@ package isize
 import (
 	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -12,13 +13,15 @@ import (
 )
 
 const (
-	// ExtensionTimeout bounds the wait of ExtendSize for a page that a READ has locked.
+	// ExtensionTimeout bounds the wait of ExtendSize for a page that a READ has locked, if no stack shows that wait.
 	ExtensionTimeout = 100 * time.Millisecond
 	// maxExtensionDelay bounds the wait for an extension whose thread is not scheduled.
 	maxExtensionDelay = 2 * time.Second
 	// maxUndelayedExtensionCount is the threads that may wait for one file's pages before each further one waits ExtensionTimeout.
 	maxUndelayedExtensionCount = 32
 )
+
+var canReadKernelStacks = sync.OnceValue(caller.CanReadKernelStacks)
 
 // Extension is a notification that raises the i_size of a file with pages. It begins when no page has
 // padding below its size, and a READ with data beyond the old size is not answered until it is applied.
@@ -75,19 +78,21 @@ func (e *Extension) waitUntilDone(timeout time.Duration) (isDone bool) {
 
 // WaitUntilApplied returns false after a timeout. fuse_notify_store sets i_size and then
 // waits for the last page, which a READ may have locked. Only its stack shows that.
+//
+// After a timeout a reply may overtake the notification, and make the kernel zero data. So the
+// timeout counts only the requested waits, and no time in which this process was not scheduled.
 func (e *Extension) WaitUntilApplied() (isApplied bool) {
-	start := time.Now()
+	var waitTime time.Duration
 	for backoff := FirstBackoff; !e.waitUntilDone(backoff); backoff = min(2*backoff, MaxBackoff) {
 		timeout := maxExtensionDelay
 		if thread := e.thread.Load(); thread != nil {
-			stack := thread.SampleKernelStack()
-			if stack.ContainsAny("filemap_get_folio", "pagecache_get_page") {
-				return true
-			} else if !stack.IsComplete() {
+			if !canReadKernelStacks() {
 				timeout = ExtensionTimeout
+			} else if thread.SampleKernelStack().ContainsAny("filemap_get_folio", "pagecache_get_page") {
+				return true
 			}
 		}
-		if time.Since(start) > timeout {
+		if waitTime += backoff; waitTime > timeout {
 			return false
 		}
 	}
