@@ -69,7 +69,7 @@ def main(deployment):
         future = executor.submit(try_call, lambda: os.stat(other_path + "/small").st_size)
         server.process.wait(200)
         log(f"the server has stopped after {time.monotonic() - start:.0f} s")
-        server.start()
+        server.start(timeout=150)  # After a kill it undoes the write first. The stat decides the result.
         result = future.result()
     wait_until(lambda: os.stat(other_path + "/small"), "the volume answers", timeout=120)
     os.kill(pid, signal.SIGKILL)
