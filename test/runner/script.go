@@ -23,7 +23,7 @@ const (
 
 var (
 	// scriptLibraries are the files of scriptDirectory that have no header.
-	scriptLibraries = []string{"common.sh", "deployment.py", "faulty_disk.py", "harness.py", "image_snapshots.py", "io_uring_ring.py", "upgrade_from_release.py"}
+	scriptLibraries = []string{"common.sh", "deployment.py", "faulty_disk.py", "harness.py", "image_snapshots.py", "io_uring_ring.py", "quota_disks.py", "upgrade_from_release.py"}
 	headerPattern   = regexp.MustCompile(`(?m)^# reproduction: bug=(\S+) set=(quick|long|release|\d+\.\d+) expected=(.*\S)`)
 	// rebootPattern matches the last line of a guest kernel.
 	rebootPattern = regexp.MustCompile(`\[[ \d.]+\] reboot: .*`)

@@ -1,0 +1,25 @@
+# checks-7: a creation gives EXDEV during the first walk of a quota
+
+State: open
+
+## Found by
+
+The tester who checked the promises of new code.
+
+## Symptom
+
+`open` with `O_CREAT` gave `EXDEV` while `nelfs quota set` gave its directory a project.
+
+## Cause
+
+`prepareCreate` makes the file without a name, with the directory's project at that time, and then waits in the paused log. The batch changes the directory's project, so the link fails.
+
+## Test
+
+`create_fails_during_quota_set.py`, which is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Full or damaged disks | wrong answer | A file is created while `nelfs quota set` changes its directory's project | `EXDEV` | Repeat the call |

@@ -1,0 +1,25 @@
+# checks-9: a crash during a quota's walk leaves the replicas with different projects
+
+State: open
+
+## Found by
+
+The tester who checked the promises of new code.
+
+## Symptom
+
+The primary was killed inside a batch, with the project on 125 of 1,500 files. The standby finished that batch, and took over. The former primary caught up without a scan, and was in sync. Repeating `nelfs quota set` changed nothing, and `nelfs volume compare` listed the other files.
+
+## Cause
+
+A batch is in neither replica's change journal. Only a primary that survives a failed batch starts a scan.
+
+## Test
+
+`quota_projects_differ_after_crash.py`, which is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Full or damaged disks | wrong answer | A primary crashes during `nelfs quota set` or `clear` | The replicas have different projects, so the limit can end at the next failover | `nelfs volume rescan` |
