@@ -55,4 +55,5 @@ func TestRootInUserNamespaceOverridesOnlyItsOwnFiles(t *testing.T) {
 	}
 	require.Contains(t, observe("unshare", "--map-root-user", "setpriv", "--bounding-set=-all,+dac_read_search"), "echo >own: denied")
 	require.Contains(t, observe("unshare", "--map-user=0"), "cat own: denied") // its group is not mapped
+	require.NoError(t, f.VerifyReplicas(0), "the standby needs the capabilities too")
 }
