@@ -28,7 +28,7 @@ The right half shows the gain of the monitor and the system calls alone, and the
 
 - **The caller sleeps on the socket itself.** Go's poller watches an epoll instance that has the socket, so two `epoll_ctl` calls take the socket from it and give it back. `SO_RCVLOWAT`, which hides input from that poller for a polling thread, would hide it from a sleeping one too.
 - **An answered call sets no timer.** The caller's own sleep ends when a hedge or heartbeat is due. Each new earliest timer woke the poller, and each expiry about five threads.
-- **Go's monitor has a timer slack of 25 ms**, instead of 2. It sleeps for good while no P runs, and each return from a system call woke it. It then also preempted the thread, whose scheduling count never changes. The price: 48 threads that block in ordinary system calls at once delay all goroutines by up to 50 ms. So notifications that wait for a page or a lock now release their P.
+- **Go's monitor has a timer slack of 100 ms while sleeps are infrequent**, instead of 2. It sleeps until a P runs, and each return from a system call woke it. It then also preempted the thread, whose scheduling count never changes. The table above has a first version, with 25 ms at all times. But frequent sleepers keep up to 40 Ps, and a few blocked system calls could then have stalled every goroutine for 50 ms. A thread that the monitor starts also inherits its slack, so each new thread's is now reset within a second. Notifications that wait for a page or a lock now release their P.
 - **Six system calls fewer.** The boot clock was read with two, twice for each call. A `recv` preceded the wait, and a `ppoll` followed it.
 - **The [waking program](cpu-workers.md) is attached only while a volume is busy.** Each process has its own, and all 32 ran for each request. That cost falls on the caller, and was not measured by itself.
 - **No scan of `/proc` while the server's progress keeps all calls young.**

@@ -95,7 +95,7 @@ func startMount(ctx context.Context, arguments mountArguments, parent *daemon.Pa
 	if err != nil {
 		return nil, err
 	}
-	stoptimer.AllowIdling()
+	stoptimer.AllowIdling(new(spin.MonitorSlack).Update)
 	if err := spin.EnablePriority(); err != nil {
 		logger.Warn("the mount cannot raise its priority, so its calls are slow while all CPUs are busy", "error", err,
 			"remedy", "give it CAP_SYS_NICE")

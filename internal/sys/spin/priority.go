@@ -1,7 +1,6 @@
 package spin
 
 import (
-	"fmt"
 	"os"
 	"runtime"
 	"strconv"
@@ -18,8 +17,6 @@ const (
 	raisedNice = -20
 	// raisedSlice lets a thread that wakes preempt others at once, in other cgroups too, since Linux 6.12.
 	raisedSlice = 100 * time.Microsecond
-	// monitorSlack is how much later than it has asked for the runtime's monitor may wake.
-	monitorSlack = 25 * time.Millisecond
 )
 
 var (
@@ -33,7 +30,6 @@ var (
 func EnablePriority() error {
 	runtime.GOMAXPROCS(2*cpuCount + extraProcessorCount)
 	pollsOnlyOnOwnCPU.Store(true)
-	slowRuntimeMonitor()
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	original, err := unix.SchedGetAttr(0, 0)
@@ -55,14 +51,6 @@ func EnablePriority() error {
 		}
 	}
 	return nil
-}
-
-// slowRuntimeMonitor gives monitorSlack to the Go runtime's monitor, which is the first thread that the runtime starts.
-// It would wake every 20 µs while threads sleep in system calls, to take Ps of which this process has enough.
-func slowRuntimeMonitor() {
-	if ids := listThreads(); len(ids) > 1 {
-		_ = os.WriteFile(fmt.Sprintf("/proc/%d/timerslack_ns", ids[1]), fmt.Append(nil, monitorSlack.Nanoseconds()), 0) // an error costs only time
-	}
 }
 
 // listThreads returns the IDs of the process's threads in the order of their creation, or none after an error.

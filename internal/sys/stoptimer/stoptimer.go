@@ -22,19 +22,20 @@ const (
 )
 
 var (
-	mayIdle  atomic.Bool
-	activity = make(chan struct{}, 1)
+	idleObserver atomic.Pointer[func(isIdle bool)] // nil before AllowIdling
+	activity     = make(chan struct{}, 1)
 )
 
 func init() { go keepTimerPending() }
 
 // AllowIdling saves the 20 wake-ups a second, which are half of an idle mount's CPU time. It is for a process
-// that calls RecordActivity while its threads frequently enter system calls that may block.
-func AllowIdling() { mayIdle.Store(true) }
+// that calls RecordActivity while its threads frequently enter system calls that may block. One goroutine calls observe
+// at each start and end of idling, and at least once a second.
+func AllowIdling(observe func(isIdle bool)) { idleObserver.Store(&observe) }
 
 // RecordActivity makes maxStopTime apply for the next 200 ms or more.
 func RecordActivity() {
-	if mayIdle.Load() {
+	if idleObserver.Load() != nil {
 		select {
 		case activity <- struct{}{}:
 		default:
@@ -47,12 +48,21 @@ func keepTimerPending() {
 		for range activeTickCount {
 			time.Sleep(maxStopTime)
 		}
-		for isActive := !mayIdle.Load(); !isActive; {
-			select {
-			case <-activity:
-				isActive = true
-			case <-time.After(monotime.UntilNextTick(maxIdleStopTime)):
-			}
+		if observe := idleObserver.Load(); observe != nil {
+			waitForActivity(*observe)
 		}
 	}
+}
+
+func waitForActivity(observe func(isIdle bool)) {
+	defer observe(false)
+	for len(activity) == 0 {
+		observe(true)
+		select {
+		case <-activity:
+			return
+		case <-time.After(monotime.UntilNextTick(maxIdleStopTime)):
+		}
+	}
+	<-activity
 }
