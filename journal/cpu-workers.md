@@ -230,3 +230,29 @@ The single caller's loop under `nelfs run` stays slower than with [the channel](
 | Answer inner components from the last known names while the call is in flight | It could hide the polling of path calls: at most 13% of these jobs on loopback. A wrong guess needs `ESTALE`, which the kernel retries once, and the mount [already depends on that retry](second-walk.md). The library can repeat its call; a plain program cannot |
 | Answer an `fstat` from its open's reply | Another client's write may return between the two calls |
 | Let the server continue after `..` | No job has one. The loader's `lib/../lib` needs no help from the server, and now costs nothing ([shared-libraries.md](shared-libraries.md)) |
+
+### Result
+
+`nelfs bench --job-size 30` with four workers, on the idle EPYC guest with five CPUs for the client and three for the server; the median (range) of three alternating runs. "Now" has [the work on sparse calls](sparse-calls.md), and that day's changes to the server.
+
+| ms | Mount: 06d6d31 | Now | Ratio | `nelfs run`: 06d6d31 | Now | Ratio |
+|---|--:|--:|--:|--:|--:|--:|
+| Build | 1,880 (1,740–1,880) | 1,150 (1,080–1,280) | 0.61 | 1,010 (947–1,010) | 781 (768–905) | 0.77 |
+| Import | 1,780 (1,760–1,850) | 1,180 (1,150–1,320) | 0.66 | 1,190 (1,140–1,240) | 875 (762–936) | 0.74 |
+| Render | 880 (821–966) | 631 (612–723) | 0.72 | 674 (664–699) | 473 (418–494) | 0.70 |
+| Git | 1,090 (1,030–1,130) | 836 (821–860) | 0.77 | 907 (895–1,040) | 717 (663–770) | 0.79 |
+| Copy | 941 (928–1,030) | 690 (662–712) | 0.73 | 875 (869–983) | 637 (614–647) | 0.73 |
+| Extract | 744 (703–770) | 494 (470–563) | 0.66 | 737 (652–764) | 509 (502–514) | 0.69 |
+| Geometric mean; of the first three | | | 0.69; 0.66 | | | 0.74; 0.74 |
+
+| A path of depth 8 | Mount: 06d6d31 | Now | `nelfs run`: 06d6d31 | Now |
+|---|--:|--:|--:|--:|
+| `stat` in a loop, µs | 275 (265–286) | 307 (304–309) | 83 (82–87) | 106 (102–108) |
+| `open` and `close` in a loop, µs | 312 (307–314) | 342 (331–370) | 267 (249–285) | 372 (365–383) |
+| The mount's CPU time for a `stat` every 20 ms, µs | 2,885 (2,636–3,190) | 551 (502–655) | 2,157 (1,926–2,323) | 368 (367–399) |
+| Its context switches | 87 | 18 | 74 | 4 |
+| 32 callers' `stat`, calls/s (20 CPUs; 12 for the server) | 21,900 (12,400–23,800) | 22,800 (20,300–23,100) | 47,000 (41,800–60,900) | 79,200 (77,700–79,900) |
+
+A read of 1 MiB through the mount: 1.12 ms (1.07–1.25) against 1.10 (1.00–1.20), so that loss is gone.
+
+The targets of 0.55 and 0.6 are still missed. Through the mount an upcall takes about 24 µs, and the profile above has no part of it that exceeds a third.
