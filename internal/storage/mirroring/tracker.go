@@ -25,6 +25,11 @@ const (
 	// such delay. If the copy is slower than that, the volume would otherwise stay on one copy while they run.
 	maxStalledDelay  = 10 * time.Second
 	minRemainingTime = 15 * time.Second
+	// A large write may wait delayPerUnit for each dataUnitSize, which is a second for 64 MiB, up to maxStalledDelay. It
+	// takes about as long itself, and no pause is possible until the other large writes have ended and are copied.
+	delayPerUnit = time.Second / (64 << 20 / dataUnitSize)
+	// maxHoldTime is how long large writes can put a pause off.
+	maxHoldTime = 2 * maxStalledDelay
 	// minPauseUnitCount is how much data any pause is expected to copy.
 	minPauseUnitCount = 128 << 20 / dataUnitSize
 )
@@ -101,7 +106,7 @@ func (t *ChangeTracker) LimitMutations(perSecond rate.Limit, isStalled bool) {
 	}
 }
 
-// GetLongestWait returns how long the oldest call that is waiting for the copy has done so.
+// GetLongestWait returns how long the oldest call that is waiting for the copy has done so, except a write that may wait longer than others.
 func (t *ChangeTracker) GetLongestWait() (longest time.Duration) {
 	now := t.link.Clock()
 	t.mu.Lock()
@@ -113,7 +118,7 @@ func (t *ChangeTracker) GetLongestWait() (longest time.Duration) {
 }
 
 // PreparePause reports whether a pause of timeout can copy the data that is written or being written: it undoes the running
-// large writes, and must compare their ranges. Otherwise new large writes wait, until it reports true or for maxStalledDelay.
+// large writes, and must compare their ranges. Otherwise new large writes wait, until it reports true or for maxHoldTime.
 func (t *ChangeTracker) PreparePause(timeout time.Duration) bool {
 	now := t.link.Clock()
 	t.mu.Lock()
@@ -126,7 +131,7 @@ func (t *ChangeTracker) PreparePause(timeout time.Duration) bool {
 		t.holdEnd = 0
 		return true
 	}
-	t.holdEnd = cmp.Or(t.holdEnd, now+maxStalledDelay)
+	t.holdEnd = cmp.Or(t.holdEnd, now+maxHoldTime)
 	return false
 }
 
@@ -143,12 +148,14 @@ func (t *ChangeTracker) reserveDelay(call *fscall.Call) time.Duration {
 	request, now := call.Request, t.link.Clock()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	unitCount, calls := uint64(len(request.Data))/dataUnitSize+countLargeWriteUnits(request), t.calls
-	delay := max(t.calls.reserve(now, 1, t.limit, t.maxDelay, t.dataUnits), t.dataUnits.reserve(now, unitCount, t.limit, t.maxDelay, calls))
-	if request.StageID != 0 {
-		delay = max(delay, t.holdEnd-now)
+	largeUnitCount, calls := countLargeWriteUnits(request), t.calls
+	maxDelay := max(t.maxDelay, min(time.Duration(largeUnitCount)*delayPerUnit, maxStalledDelay))
+	delay := max(t.calls.reserve(now, 1, t.limit, t.maxDelay, t.dataUnits),
+		t.dataUnits.reserve(now, uint64(len(request.Data))/dataUnitSize+largeUnitCount, t.limit, maxDelay, calls))
+	if largeUnitCount > 0 && now < t.holdEnd {
+		delay = maxDelay
 	}
-	if delay = min(delay, t.maxDelay, call.GetDeadline()-now-minRemainingTime); delay > 0 {
+	if delay = min(delay, maxDelay, call.GetDeadline()-now-minRemainingTime); delay > 0 && maxDelay == t.maxDelay {
 		t.waitStarts[call] = now
 	}
 	return delay

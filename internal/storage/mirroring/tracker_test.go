@@ -38,17 +38,18 @@ func TestPauseWaitsForLargeWritesAndHoldsNewOnes(t *testing.T) {
 	var now time.Duration
 	link := &Link{Clock: func() time.Duration { return now }, CheckClock: func() {}}
 	tracker, write := link.TrackChanges(), protocol.Request{Op: protocol.OpWrite, StageID: 1, Length: 1 << 30}
-	running, held := newTimedCall(write, time.Hour), newTimedCall(write, time.Hour)
+	running, held := newTimedCall(write, time.Hour), newTimedCall(protocol.Request{Op: protocol.OpWrite, StageID: 2, Length: 64 << 20}, time.Hour)
 	link.BeginMutation(running)
 	require.False(t, tracker.PreparePause(time.Second))
 	require.Equal(t, MaxCopyDelay, tracker.reserveDelay(held))
+	require.Equal(t, maxStalledDelay, tracker.reserveDelay(newTimedCall(write, time.Hour)))
 	require.Zero(t, tracker.reserveDelay(newTimedCall(protocol.Request{Op: protocol.OpUnlink}, time.Hour)))
 	now += time.Second
 	require.Equal(t, time.Second, tracker.GetLongestWait())
 	tracker.endWait(held)
 	require.Zero(t, tracker.GetLongestWait())
 
-	now += maxStalledDelay
+	now += maxHoldTime
 	require.True(t, tracker.PreparePause(time.Second), "a write that never ends must not prevent every pause")
 	require.False(t, tracker.PreparePause(time.Second))
 	link.EndMutation(running)
