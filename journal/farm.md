@@ -292,3 +292,8 @@ Two earlier runs did not reach it:
   Random MiB of one 512 MiB file gave 2,400 to 2,700 MiB/s with four caches, and 3,300 and 5,300 with 16. Each chunk of such a file has one owner, so the slowest cache probably set the pace; that was not verified, and nothing was changed.
 - **Caches and a primary of 4 CPUs**, before fills were shared: 150,000 `stat` calls/s with four caches, and 114,000, 71,000 and 247,000 with 16, while the primary was 8 to 22% idle. Its traffic suggested cold fills, but sixteen mutators also took a third of its CPUs.
   That run was not repeated with [shared fills](caches.md#fills-at-the-primary), so their own gain is not known.
+
+## The final comparison
+
+**The question.** After the changes that those profiles led to, how many times as fast as 06d6d31 is each phase with 4,000 mounts, on the same machines, and where does the time go?
+And does a rolling restart of all 13 servers under the job fail any call? One machine cannot hold 4,000 mounts, and has no links to fill.
