@@ -3,6 +3,7 @@ package main
 import (
 	"encoding/json"
 	"fmt"
+	"io"
 	"os"
 	"strconv"
 	"strings"
@@ -29,7 +30,11 @@ func makePrintable(text string) string {
 
 // writeTable prints aligned columns. Their headings are separated by tabs.
 func writeTable[Row any](headings string, rows []Row, getCells func(Row) []any) {
-	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	writeTableTo(os.Stdout, headings, rows, getCells)
+}
+
+func writeTableTo[Row any](output io.Writer, headings string, rows []Row, getCells func(Row) []any) {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, headings)
 	for _, row := range rows {
 		var cells []string

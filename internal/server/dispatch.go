@@ -7,7 +7,7 @@ import (
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
-const serverFeatures = protocol.FeatureCaches | protocol.FeatureReleases
+const serverFeatures = protocol.FeatureCaches | protocol.FeatureReleases | protocol.FeatureTiming
 
 // dispatch executes or starts a call, or returns its task for the caller to run. It blocks the
 // connection's reader while the client has too many calls or unread replies.

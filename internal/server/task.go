@@ -128,6 +128,9 @@ func (t *task) Run() {
 // executeWithLocks also enqueues the reply.
 func (t *task) executeWithLocks() {
 	c, call := t.connection, t.call
+	if call.Request.IsTimed {
+		defer call.BeginTiming()()
+	}
 	call.BeforeClientWait, call.BeforeLogWait, call.Detacher = t.prepareToWait, t.releaseToken, t
 	if call.Request.Op.IsMutation() {
 		call.BeforeStandbyWait = t.exchangeToken

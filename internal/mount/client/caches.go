@@ -130,6 +130,7 @@ func (c *Client) routeToCacheLocked(main *connection, pending *call) *cacheroute
 	if !c.mayUseCacheLocked(main, request) || asksForPages(request) && !main.caches.hasHadPages {
 		return nil
 	}
+	main.markTimedLocked(request) // before the router copies it
 	route := main.caches.router.Start(request)
 	if route == nil {
 		return nil

@@ -7,6 +7,7 @@ import (
 
 	"nelmark.example/nelfs/internal/mount/expiry"
 	"nelmark.example/nelfs/internal/mount/linkclock"
+	"nelmark.example/nelfs/internal/mount/profile"
 	"nelmark.example/nelfs/internal/mount/secondary"
 	"nelmark.example/nelfs/internal/sys/bootclock"
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -86,6 +87,12 @@ func (c *connection) stampLocked(pending *call) {
 	}
 	pending.isRetransmitted, pending.sentAt = !pending.sentAt.IsZero(), bootclock.Now()
 	pending.cached = cachedCall{}
+	c.markTimedLocked(&pending.request)
+}
+
+// markTimedLocked asks for the server's times if a profile records the request.
+func (c *connection) markTimedLocked(request *protocol.Request) {
+	request.IsTimed = profile.IsRecorded(request.GetWaitingThread()) && c.features&protocol.FeatureTiming != 0
 }
 
 // serveConnection delivers replies until the connection fails.

@@ -4,9 +4,9 @@ import "nelmark.example/nelfs/internal/wire/protocol"
 
 func (c *Client) getFeatures() protocol.Features {
 	if c.options.Caches == nil {
-		return protocol.FeatureReleases
+		return protocol.FeatureReleases | protocol.FeatureTiming
 	}
-	return protocol.FeatureReleases | protocol.FeatureCaches
+	return protocol.FeatureReleases | protocol.FeatureTiming | protocol.FeatureCaches
 }
 
 // enableFeatures waits for the reply to the last reassertion, and uses what both sides support from then on.

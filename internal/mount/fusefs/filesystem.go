@@ -41,6 +41,7 @@ import (
 	"nelmark.example/nelfs/internal/mount/locks"
 	"nelmark.example/nelfs/internal/mount/pagecache"
 	"nelmark.example/nelfs/internal/mount/pathwalk"
+	"nelmark.example/nelfs/internal/mount/profile"
 	"nelmark.example/nelfs/internal/mount/remote"
 	"nelmark.example/nelfs/internal/mount/selfcall"
 	"nelmark.example/nelfs/internal/mount/upcall"
@@ -183,10 +184,16 @@ func (fs *fileSystem) Ioctl(<-chan struct{}, *fuse.IoctlIn, []byte, *fuse.IoctlO
 }
 
 // BeginRequest implements fusedev.RequestObserver.
-func (fs *fileSystem) BeginRequest(header fuse.InHeader) { fs.calls.BeginRequest(header) }
+func (fs *fileSystem) BeginRequest(header fuse.InHeader) {
+	profile.BeginRequest(&header)
+	fs.calls.BeginRequest(header)
+}
 
 // EndRequest implements fusedev.RequestObserver.
-func (fs *fileSystem) EndRequest(header fuse.InHeader) { fs.calls.EndRequest(header) }
+func (fs *fileSystem) EndRequest(header fuse.InHeader) {
+	fs.calls.EndRequest(header)
+	profile.EndRequest(&header)
+}
 
 // FindCallStart implements client.CallInspector.
 func (fs *fileSystem) FindCallStart(threadID uint32) (time.Time, bool) {

@@ -85,6 +85,8 @@ func (r *largeRead) record(startTime time.Duration) {
 		total.reply.Count += part.size
 		if part.hasFailed() {
 			total = part
+		} else if timing := part.reply.Timing; timing != nil && (total.reply.Timing == nil || timing.GetTotal() > total.reply.Timing.GetTotal()) {
+			total.reply.Timing = timing // the parts run in parallel
 		}
 		if part.isLast() {
 			break

@@ -58,6 +58,7 @@ func Serve(ctx context.Context, mountpoint string, monitor *client.Monitor) erro
 		_ = json.NewEncoder(response).Encode(counts) // the peer has gone
 	})
 	routes.HandleFunc("GET /calls", func(response http.ResponseWriter, request *http.Request) { streamCalls(response, request, monitor) })
+	routes.HandleFunc("GET /profile", func(response http.ResponseWriter, request *http.Request) { serveProfile(response, request, monitor) })
 	server := &http.Server{
 		Handler: routes, ReadHeaderTimeout: requestTimeout, MaxHeaderBytes: 16 << 10,
 		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {

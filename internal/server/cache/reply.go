@@ -10,6 +10,7 @@ import (
 	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/sys/monotime"
 	"nelmark.example/nelfs/internal/wire/codec"
+	"nelmark.example/nelfs/internal/wire/metrics"
 	"nelmark.example/nelfs/internal/wire/protocol"
 	"nelmark.example/nelfs/internal/wire/rpc"
 )
@@ -171,6 +172,9 @@ func (r *replier) buildReply(c *call) *protocol.Reply {
 	*reply = protocol.Reply{RecallCount: c.recallCount, IsPopular: a.isPopular}
 	m := c.connection
 	defer m.server.Hits.Record(Caller{c.getVolume().name, m.host, m.number}, request, reply, c.arrival)
+	if request.IsTimed {
+		reply.Timing = &protocol.Timing{Server: metrics.ReadClock() - c.arrival}
+	}
 	if a.holds != 0 {
 		reply.Granted, reply.GrantedFile = a.holds, last.ID
 	}

@@ -58,6 +58,7 @@ type Call struct {
 	DelaysFlushes bool
 	SeenPositions []uint64
 
+	timer        *callTimer // nil unless BeginTiming has run
 	tracker      *progress.Tracker
 	generation   *progress.Generation // counts the call while it runs
 	resumeTokens chan struct{}        // the call has one of these, unless this is nil

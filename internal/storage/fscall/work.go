@@ -1,6 +1,9 @@
 package fscall
 
-import "nelmark.example/nelfs/internal/storage/progress"
+import (
+	"nelmark.example/nelfs/internal/storage/progress"
+	"nelmark.example/nelfs/internal/wire/metrics"
+)
 
 // BeginWork counts the call as running until EndWork.
 func (c *Call) BeginWork(tracker *progress.Tracker) {
@@ -12,6 +15,9 @@ func (c *Call) BeginWork(tracker *progress.Tracker) {
 func (c *Call) ResumeWork() {
 	if c.generation == nil && c.tracker != nil {
 		c.generation = c.tracker.AddCall()
+		if c.timer != nil {
+			c.timer.workTime -= metrics.ReadClock()
+		}
 	}
 }
 
@@ -34,5 +40,8 @@ func (c *Call) EndWork() {
 	if c.generation != nil {
 		c.generation.RemoveCall()
 		c.generation = nil
+		if c.timer != nil {
+			c.timer.workTime += metrics.ReadClock()
+		}
 	}
 }

@@ -32,6 +32,9 @@ func (v *Volume) runInspection(action func() error) error {
 
 // RecordCall counts an answered call whose request arrived when metrics.ReadClock returned start.
 func (v *Volume) RecordCall(call *fscall.Call, start time.Duration) {
+	if call.Request.IsTimed {
+		call.SetReplyTiming(start)
+	}
 	v.monitor.readers.recordCall(call)
 	v.monitor.calls.Record(call.Session, call.Request, &call.Reply, start)
 }

@@ -26,20 +26,30 @@ const (
 // restoreSignals gives the process the ignored signals, and the calling thread, which must be locked, the
 // signal mask that the process started with. It fails for an executable without a symbol table.
 func restoreSignals() error {
-	var handlers [signalCount]uint64
 	var mask unix.Sigset_t
-	if err := errors.Join(readVariable("runtime.fwdSig", &handlers), readVariable("runtime.initSigmask", (*[signalSetSize]byte)(unsafe.Pointer(&mask)))); err != nil {
+	ignored, err := listIgnoredSignals()
+	if err := errors.Join(err, readVariable("runtime.initSigmask", (*[signalSetSize]byte)(unsafe.Pointer(&mask)))); err != nil {
 		return err
 	}
-	for number, handler := range handlers {
-		if handler == handlerIgnore { // signal.Ignore skips those that the runtime turns into panics
-			action := [4]uint64{handlerIgnore}
-			if _, _, errno := unix.RawSyscall6(unix.SYS_RT_SIGACTION, uintptr(number), uintptr(unsafe.Pointer(&action)), 0, signalSetSize, 0, 0); errno != 0 {
-				return os.NewSyscallError("rt_sigaction", errno)
-			}
+	for _, number := range ignored { // signal.Ignore skips those that the runtime turns into panics
+		action := [4]uint64{handlerIgnore}
+		if _, _, errno := unix.RawSyscall6(unix.SYS_RT_SIGACTION, uintptr(number), uintptr(unsafe.Pointer(&action)), 0, signalSetSize, 0, 0); errno != 0 {
+			return os.NewSyscallError("rt_sigaction", errno)
 		}
 	}
 	return unix.PthreadSigmask(unix.SIG_SETMASK, &mask, nil)
+}
+
+// listIgnoredSignals returns those that the process started with.
+func listIgnoredSignals() (ignored []unix.Signal, _ error) {
+	var handlers [signalCount]uint64
+	err := readVariable("runtime.fwdSig", &handlers)
+	for number, handler := range handlers {
+		if handler == handlerIgnore {
+			ignored = append(ignored, unix.Signal(number))
+		}
+	}
+	return ignored, err
 }
 
 // readVariable copies this process's variable name, which must have the size of what value points to.

@@ -79,6 +79,7 @@ type Call struct {
 	Errno    unix.Errno
 	Size     uint64 // bytes read or written
 	Duration time.Duration
+	Timing   *protocol.Timing // or nil
 }
 
 // Monitor counts calls. Source says where each came from. The zero value is ready.
@@ -113,7 +114,7 @@ func (m *Monitor[Source]) Record(source Source, request *protocol.Request, reply
 	}
 	if watchers := m.watchers.Load(); watchers != nil {
 		for _, watcher := range *watchers {
-			(*watcher)(source, Call{*request, errno, size, duration})
+			(*watcher)(source, Call{*request, errno, size, duration, reply.Timing})
 		}
 	}
 	return duration

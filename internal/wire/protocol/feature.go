@@ -12,4 +12,6 @@ const (
 	// FeatureReleases: the server releases the Holds of any request except an OpReassert, when it reads the request.
 	// The tags of such requests must increase.
 	FeatureReleases
+	// FeatureTiming: the server and its caches answer Request.IsTimed with Reply.Timing.
+	FeatureTiming
 )

@@ -87,6 +87,8 @@ type Reply struct {
 	// IsPopular, from a cache: the file of this open or read is so much in demand that one cache's link might
 	// not carry its chunks. The mount then reads it from its own caches, so that every cache keeps it.
 	IsPopular bool
+	// Timing is only for a request with IsTimed.
+	Timing *Timing
 
 	Status Status
 	Errno  unix.Errno
@@ -158,11 +160,12 @@ func (r *Reply) Code(c *codec.Codec) {
 	c.Bytes(&r.Data, MaxDataSize) // last: rpc.Conn.EnqueueReply sends it separately
 }
 
-// codeStatus has AllowsSecondary, IsPopular and the presence of FollowedTargets, RecallCount and Caches as flags, which leaves every other reply as in version 1.
+// codeStatus has AllowsSecondary, IsPopular and the presence of FollowedTargets, RecallCount, Caches and Timing as flags, which leaves every other reply as in version 1.
 func (r *Reply) codeStatus(c *codec.Codec) {
-	const cachesFlag, recallCountFlag, secondaryFlag, popularFlag, targetsFlag uint32 = 1 << 4, 1 << 5, 1 << 6, 1 << 7, 1 << 8
+	const cachesFlag, recallCountFlag, secondaryFlag, popularFlag, targetsFlag, timingFlag uint32 = 1 << 4, 1 << 5, 1 << 6, 1 << 7, 1 << 8, 1 << 9
 	status := uint32(r.Status) | selectFlag(r.Caches != nil, cachesFlag) | selectFlag(r.RecallCount != 0, recallCountFlag) |
-		selectFlag(r.AllowsSecondary, secondaryFlag) | selectFlag(r.IsPopular, popularFlag) | selectFlag(len(r.FollowedTargets) > 0, targetsFlag)
+		selectFlag(r.AllowsSecondary, secondaryFlag) | selectFlag(r.IsPopular, popularFlag) | selectFlag(len(r.FollowedTargets) > 0, targetsFlag) |
+		selectFlag(r.Timing != nil, timingFlag)
 	coded := status
 	if codec.Unsigned(c, &coded); coded != status {
 		r.Status, r.AllowsSecondary, r.IsPopular = Status(coded%cachesFlag), coded&secondaryFlag != 0, coded&popularFlag != 0
@@ -180,6 +183,12 @@ func (r *Reply) codeStatus(c *codec.Codec) {
 			r.Caches = new(CacheList)
 		}
 		r.Caches.Code(c)
+	}
+	if coded&timingFlag != 0 {
+		if c.IsDecoding() {
+			r.Timing = new(Timing)
+		}
+		r.Timing.Code(c)
 	}
 }
 

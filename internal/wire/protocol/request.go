@@ -30,6 +30,8 @@ type Request struct {
 	Flags Flags
 	// NeedsNoReference: the sender of an OpLookup would release its HoldReference at once. A server may still grant it.
 	NeedsNoReference bool
+	// IsTimed asks a server with FeatureTiming for Reply.Timing.
+	IsTimed bool
 	// IsAtEnd: an OpWrite gives EOPNOTSUPP and has no effect unless Offset is the file's size.
 	IsAtEnd bool
 	// IsNumbered: the client replays by Deferral.Number, which shows a gap, and not by the offset.
@@ -174,14 +176,16 @@ func (r *Request) codeFlags(c *codec.Codec) {
 		attachmentFlag
 		noReferenceFlag
 		canceledFlag
+		timedFlag
 	)
 	flags := uint32(r.Flags) | selectFlag(r.IsResumed, resumedFlag) | selectFlag(r.IsAtEnd, atEndFlag) | selectFlag(r.IsNumbered, numberedFlag) |
 		selectFlag(r.PageSession != 0, pageSessionFlag) | selectFlag(len(r.ExpectedEntries) > 0, expectedFlag) |
-		selectFlag(r.Attachment != 0, attachmentFlag) | selectFlag(r.NeedsNoReference, noReferenceFlag) | selectFlag(len(r.CanceledCalls) > 0, canceledFlag)
+		selectFlag(r.Attachment != 0, attachmentFlag) | selectFlag(r.NeedsNoReference, noReferenceFlag) | selectFlag(len(r.CanceledCalls) > 0, canceledFlag) |
+		selectFlag(r.IsTimed, timedFlag)
 	coded := flags
 	if codec.Unsigned(c, &coded); coded != flags {
 		r.Flags, r.IsResumed, r.IsAtEnd = Flags(coded), coded&resumedFlag != 0, coded&atEndFlag != 0
-		r.IsNumbered, r.NeedsNoReference = coded&numberedFlag != 0, coded&noReferenceFlag != 0
+		r.IsNumbered, r.NeedsNoReference, r.IsTimed = coded&numberedFlag != 0, coded&noReferenceFlag != 0, coded&timedFlag != 0
 	}
 	if coded&attachmentFlag != 0 {
 		codec.Unsigned(c, &r.Attachment)
