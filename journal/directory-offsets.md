@@ -73,7 +73,7 @@ million, since a window had room for 1.1 million.
 | Stream the file system's order, and map offsets after a failover | Not built. The new primary would need the old one's hash seed, which only the superblock has, and XFS's offsets are addresses. Offsets that clients hold across an upgrade use all 63 bits, so two kinds cannot be told apart |
 | Make ext4's hash, with the first primary's seed, the volume's offsets | Not built; it changes stored state. It is the only option that reaches the local time to the first entry, on that one replica |
 | Answer "." and ".." at once | It would improve the benchmark, and no program |
-| Read the directory's extents ahead through the block device | Not built: the server would have to open the device. It would turn the random reads into a few large ones |
+| Read the directory's extents ahead through the block device | Built later; see below |
 | Scan 16 ranges of ext4's hash in parallel, without the lock | Chosen |
 
 - **No lock.** The window exists before the scan starts, and mutations mark their names in it. `getdents` returns every other name once.
@@ -86,3 +86,11 @@ The first reply now takes 6.1 s on that disk, whose limit for 13,500 random read
 No call failed, and unrelated ones took at most 7 ms (one run, on four busy CPUs).
 
 Through a mount, a million cached names take 1.2 s and four million 5.3 s, or 0.56 and 2.2 s once they are sorted. The local times are 0.28 and 1.1 s (one run, on the same CPUs).
+
+### Reading ahead
+
+The server has since opened ext4's block device for other reasons, so the scan now first reads the directory's extents from it: 16 reads at a time of up to 256 KiB, across gaps of up to 64 KiB.
+The first reply for a million cold names then took 0.36 s against 6.06 s, with a local time of 0.05 to 0.06 s (one run each, on four busy CPUs). That directory was contiguous, and the simulated disk
+takes 5 ms for a read of any size. A real disk adds the transfer of 55 MB, and a directory whose blocks are all far apart gains nothing.
+
+**The aim of 0.11 s is still missed.** With every block in memory the first reply takes 0.29 to 0.34 s, because it needs the keyed hash of every name. Only offsets in the file system's own order would avoid that.

@@ -53,3 +53,17 @@ medians in ms, from 4 s after the flood began: 06d6d31, and then this design. On
 | Cached `stat` | 6.8; **1.9** | 16; **8.2** | 34; **17** | 17; 10 | 45,000; 62,000 |
 
 The last row misses the aim of twice. The flood's own mounts then use the same CPUs, and the two causes were not separated. On four busy CPUs, a flood of misses slowed the other's miss 1.1 to 2.5 times.
+
+## A flood of cached calls, with the causes separated
+
+The server had one CPU, another user's mount one, and the flood others. Four mounts on two CPUs made 10,000 calls/s, kept the server 40% busy, and slowed nothing. So the last row above measured
+mounts that share CPUs. To saturate the server, the load generator then acted as one user, with 32 connections of 64 `stat` calls each. Cells have the other user's medians in ms, without and with the flood.
+
+| Server | `stat` | Listing of 256 names | Create and unlink | The flood's calls/s |
+|---|---|---|---|---|
+| 06d6d31 | 0.63; 68 | 1.3; 188 | 3.3; 462 | 35,000 |
+| The fair queue | 0.55; 0.52 | 1.2; 1.5 | 2.5; 4.5 | 95,000 |
+| With two Ps for the CPU (rejected), two runs | 0.6; 0.5 | 1.1 to 1.4; **5.6 to 5.7** | 2.4 to 2.8; **9.9 to 13.7** | 132,000 to 151,000 |
+| One P, and a yield whenever a goroutine waits (chosen), three runs | 0.7; 0.6 | 1.3 to 1.4; 1.4 | 2.4 to 2.9; 3.9 to 4.4 | 101,000 to 104,000 |
+
+The medians are now within 1.8 times. The slowest of 150 listings take 15 to 27 ms, against 2 to 9 without the flood on this busy machine; their cause was not traced.

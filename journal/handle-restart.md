@@ -56,3 +56,23 @@ instead of 7 s, and every handle still read correctly.
   without `Sscanf`. The slowest cold read was 2.2 and 2.8 s before, and 1.6 s in the one run after.
 - journal/connection-storm.md has the handshakes. They now end before the recovery does, and new
   calls still have a p99 of 250 to 320 ms, all from the first second.
+
+## With the event loops
+
+One run of each version at full size, in turn, on 32 EPYC vCPUs that the server and all clients share. Both passed.
+
+| After a SIGKILL; after a power loss | 06d6d31 | With the loops |
+|---|---|---|
+| Serving | 1.6; 1.8 s | 0.94; 0.89 s |
+| The slowest of 100 clients' reads | 2.5; 3.0 s | 1.2; 1.3 s |
+| All handles reasserted | 18.9; 19.3 s | 11.2; 12.2 s |
+| p99 of new calls until then | 646; 638 ms | **145; 197 ms** |
+| The same without the first second | 9.4; 24 ms | 4.4; 5.2 ms |
+| p99 of the calls that start in each of the first 100 ms, after the SIGKILL | | 323, 233, 134, 36, 4.2, 3.8 |
+| Resident bytes for each handle | 124; 138 | **136; 130** |
+
+Two serial steps were shortened, and not measured apart: adding a socket to a loop held one lock across `epoll_ctl`, and each doubling of the descriptor table made every open wait for an RCU grace period.
+
+**The aim of 10 ms is missed, by the reconnection.** It allows 1% of 11 s, so all 4,000 clients would have to be served within 0.11 s, and they take 0.35 to 0.5 s.
+A reconnection costs the server 0.7 ms and its client about as much, which is 0.18 s of all 32 vCPUs, beside the calls from the outage. In a profile of the first 170 ms with 500 clients on four CPUs,
+the CPUs were 90% busy and the clients had 40%, of which 15 points were the copy of their holds. On separate machines that part would vanish. A faster reassertion would raise this p99, since it shortens the period.

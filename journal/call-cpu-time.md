@@ -1,0 +1,59 @@
+# The CPU time of a call
+
+The aim is 0.42 of 06d6d31's CPU time for each call of the render mix. The event loops reached 0.56 (journal/event-loops.md). This entry accounts for the rest.
+
+## Method
+
+`nelfs bench server` with 2 server CPUs and 4,000 connections on a busy Xeon guest, Linux 7.3, and `perf` with the CPU clock. The guest has no hardware counters.
+Its timings vary by 20%, so each profile is scaled to make `sendto` and `recvfrom` 7.5 µs, which no change here affects. That repeats within 1 µs.
+On that machine 06d6d31 takes 55 µs.
+
+## Where the time goes
+
+| One call of each kind, before this work | µs | Share of the mix | µs of the mix |
+|---|--:|--:|--:|
+| Ping | 14.6 | | |
+| `stat` | 26.5 | 65% | 17.2 |
+| `access` | 28.8 | 20% | 5.8 |
+| Read of 16 KiB, by subtraction | 58 | 14% | 8.1 |
+| Mutation, by its share of the profile | 340 | 1% | 3.4 |
+| **Render mix** | | | **34.5** |
+
+A mutation takes 165 µs when the server does nothing else, since it then shares its flush and finds its code in the CPU's caches.
+
+| µs for each call of the mix | Before | After | What remains |
+|---|--:|--:|---|
+| Kernel: send, with the peer's receive on loopback; receive; epoll | 7.8 | 7.8 | The limit of TCP with one request in a packet |
+| Kernel and io_uring: the opens as the user | 2.9 | 2.6 | The kernel decides each call, and an `access` opens twice |
+| `name_to_handle_at`, `statx`, `close`, and a read's calls | 3.3 | 2.9 | |
+| The rest of `TryRead`: directories, versions, holds, personalities | 2.7 | 2.6 | Misses on each file's and user's own memory |
+| TLS and its buffers | 4.3 | 2.4 | 1.0 is AES-GCM |
+| Prefetching | | 1.4 | |
+| Encoding, decoding, authenticators | 3.6 | 2.1 | |
+| Users, clocks, leases, metrics | 2.8 | 2.3 | 0.5 is `CLOCK_BOOTTIME`, for which Go has no vDSO call |
+| The loop and its fair queue | 1.6 | 1.7 | Four map operations for each turn, only under saturation |
+| Goroutines: mutations, and first reads | 3.4 | 3.3 | |
+| Runtime, system call entry and everything else | 2.1 | 2.9 | The second profile includes the end of the connections |
+| **Total** | **34.5** | **32.0** | |
+
+## What each change gained
+
+| Change | Scaled µs, alternating runs | Verdict |
+|---|---|---|
+| None | 34.4, 34.9, 36.0, 35.0, 35.3 | |
+| Huge pages for the heap (`MADV_COLLAPSE`) | 33.1 and 35.2 against 35.6 and 35.2, not scaled | No gain, so TLB misses were a wrong guess |
+| Prefetch the connection's objects | 32.4, 31.7, 33.2, 32.1, 33.1 | Kept |
+| And encode a directory's attributes once, and make raw system calls | 31.8, 32.3, 32.4 | Kept; the raw calls also keep a preempted loop's P |
+| A loop yields after it has queued a call (all misses, not scaled) | 38.8 and 39.8 against 46.3 and 51.0 | Kept |
+
+- **More than half of the time was in user space, and most of that was cache misses.** A function that stores to three objects of the connection took 0.55 µs. With 500 connections
+  the profile was the same, since their kernel state alone exceeds the L2 cache.
+- **The prefetch list names private fields of `crypto/tls`,** by reflection, and only to load them. A renamed field costs speed, and fails a test. A record layer of our own would make
+  that memory compact and save about as much, but it would be 250 lines of cryptographic protocol.
+- **A flood of misses had two stable states.** A loop yielded only after it had started a goroutine. Once the tokens had run out it started none, and went on queueing calls.
+
+Not built, each worth 1 to 2% by the profile: a cache of inode generations in place of `name_to_handle_at`, which would trust birth times; each connection's latest account and personality; flows that stay in the fair queue's maps while idle.
+
+## Results on 16 cores
+
+RESULTS
