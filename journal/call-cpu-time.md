@@ -56,4 +56,15 @@ Not built, each worth 1 to 2% by the profile: a cache of inode generations in pl
 
 ## Results on 16 cores
 
-RESULTS
+`nelfs bench server --server-cpus 16 --warm-up 2s --duration 2500ms` on a 32-vCPU EPYC guest with Linux 6.18, in three alternating runs. During this version's third run the host withheld 419 vCPU-seconds, against 3 and 1 in the others.
+
+| | 06d6d31 | This version | Ratio |
+|---|---|---|---|
+| Render mix, µs per call | 113, 96, 94 | 56, 52, 63 | **0.49, 0.55, 0.67** |
+| Its 1,000 calls/s | 105, 137, 139 | 271, 291, 200 | |
+| All misses, µs per call | 102, 92, 90 | 79, 73, 92 | 0.77, 0.79, 1.03 |
+| Their 1,000 calls/s | 128, 158, 165 | 171, 189, 116 | |
+
+**The aim of 0.42 is missed.** The gain of 8% on the Xeon is within the noise here. By the profile in journal/event-loops.md every part takes about 1.8 times as long on these vCPUs, the encoder too, so
+instructions probably limit them and cache misses do not. The aim is about 41 µs. Scaled by that factor, the kernel's sockets and file calls, AES-GCM and the mutations take 30 of those. That leaves 11 µs for what takes
+24 now, in which no function has more than 5% of a call. The prototype's 18 µs had no mutations, reads of 4 KiB, 30% failing opens, and no leases, metrics, fair queue or `crypto/tls`.

@@ -88,3 +88,20 @@ A generator in several processes is the next thing to try.
 
 After a restart the drain takes 60 CPU-seconds in 4.2 s, on 32 vCPUs, so the CPU is not the limit.
 It takes 1.9 s with connections kept. The difference has not been profiled.
+
+## With the event loops and fair shares
+
+One run of each version, in turn, on 32 EPYC vCPUs, with the connections kept. No call failed.
+
+| | 06d6d31 | With the loops |
+|---|--:|--:|
+| Calls of the whole storm | 1.35 million | 3.05 million |
+| In flight at the resume | 313,000 | 304,000, of them 146,000 mutations |
+| The last one completes after | 3.9 s | **10.8 s** |
+| Server CPU time for those | 41 s | 89 s |
+
+**The aim of 5 s is missed, because the storm is now a different one.** At 06d6d31 a connection's reader waited for a mutation's token, so its reads waited too, and the calls in flight should have kept about the mix's 10%
+of mutations. Reads now pass waiting mutations, so the callers of a closed loop collect in those. The drain is then 13,500 mutations a second, and only a faster commit path shortens it.
+
+The scenario with a restart was stopped unfinished in two runs, at limits of 55 and 95 s for the whole test, before any call was seen to fail. In the first, its last call had completed 13.9 s after the resume, against 6.6 s at 06d6d31.
+The generator takes 16 to 48 s to start its callers beside a server that answers them at once.

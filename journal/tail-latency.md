@@ -42,4 +42,18 @@ At 250,000 calls/s the best of these had a p50 of 0.31 ms and a p99 of 20 ms, an
 
 ## Results
 
-RESULTS
+The kept design, in three runs of 2.5 s on that guest. The host withheld 3, 1 and 419 vCPU-seconds. Cells have the p50 and p99 of reads in ms.
+
+| Load | First run | Second | Third | Server CPU per call |
+|---|---|---|---|---|
+| Render mix, 100,000 calls/s | 0.12; 0.49 | 0.11; 0.40 | 0.88; **31** | 88 to 131 µs, with the polling |
+| 200,000 | 0.23; **4.0** | 0.19; **1.2** | 7.1; **43** | 60 to 66 µs |
+| 250,000 | 3.3; **29** | 0.28; **32** | 13; **81** | 51 to 56 µs |
+| Pings, 200,000 | 0.06; 0.24 | 0.06; 0.23 | 0.16; 4.7 | |
+
+On a quiet host the p99 was 0.87 to 0.89 ms at 100,000 calls/s before, and 6.7 to 9.8 ms at 200,000.
+
+**The aim is missed at 250,000 calls/s, and the CPU time stands in its way.** That rate takes 14 of the 16 vCPUs, without the kernel's threads for the journal and the loop device, and is 86 to 92% of what the server can do at all.
+A delay of 1 ms then takes ten to drain, and no loop is idle to steal. What starts the delays of 30 ms there was not traced. At 41 µs for a call, that rate would load the CPUs less than 200,000 calls/s do now.
+
+Polling has a price: at 100,000 calls/s the process uses 13 vCPUs instead of 8, while no other program needs them.

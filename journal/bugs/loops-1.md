@@ -41,13 +41,15 @@ in which only the server starves.
   queue. That configuration failed before the probe, and passed its one run with it.
 - **The first configuration has not passed, so the bug stays open.** One run had no `ETIMEDOUT`, but the one process of all clients left some without a ping for a whole lease, so a call gave
   `EIO` as documented. The last was stopped after 210 s, in which no call had expired. It probably needs a generator in several processes.
+- What remains is in the generator. Go runs goroutines that wake each other before those in its global queue, so some sessions probably get no CPU for a whole lease. With a yield before each operation no lease
+  expired, but a call timed out after the pause, with 14 GiB of memory in use. That was not kept. Without the four busy processes, the first configuration passed its one run.
 - The server once had two Ps for each CPU, with which `rpc.IsSaturated` noticed a queue later. That was not the cause.
 
 ## Test
 
 `TestCallsThatWaitForATokenHaveNoGoroutineAndBlockNoReader` and `TestTurnsAreShortWhileManyConnectionsWait` in `internal/server`, and the three tests of `OwnDelay` in
 `internal/mount/client`. The bound on yields has only the storm.
-No test shows reliably what remains.
+`test/reproductions/starved_generator_fails_calls.py` shows what remains, at half the size on half the CPUs. It is expected to fail.
 
 ## Known issue
 
