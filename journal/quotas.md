@@ -23,7 +23,7 @@ A directory with a project refuses to take another project's file. So a rename t
 | A log record for each file | Exact, but a new record type that 06d6d31 cannot read, and a flush for each of millions of files |
 | **Pause, change a batch of directories on both replicas, sync, resume** | Chosen. It is the pause of [snapshots](snapshots.md) |
 
-A directory and its files change in one pause, so a save that renames a new file within its directory never gets `EXDEV`. Directories are taken from the bottom up, so the quota's own directory shows whether the walk has finished. Passes repeat until one finds nothing.
+A directory and its files change in one pause, so a save that renames a new file within its directory never gets `EXDEV`. Passes repeat until one finds nothing, and the map then records that. The first version took the project of the quota's own directory for that record, although it comes at the end of the first pass ([checks-10](bugs/checks-10.md)). A note in the state directory covers each batch, so a crash within one makes the next catch-up scan ([checks-9](bugs/checks-9.md)).
 
 ## Stores to mappings
 
@@ -43,4 +43,3 @@ The mount sent every `statfs` to the root; a directory now sends its own. With a
 
 - Old symlinks keep project 0. `file_setattr` of Linux 6.17 could change that.
 - A user's limit covers a file system, so it needs a volume that has its own.
-- If the primary dies within a batch, the replicas' projects differ until the command is repeated.

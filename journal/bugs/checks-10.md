@@ -1,6 +1,6 @@
 # checks-10: repeating an interrupted quota set skips the rest of its walk
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -14,12 +14,10 @@ A directory was created during the first pass of `nelfs quota set`, which was in
 
 `Set` walks only if the quota's directory lacks the project. That gets it at the end of the first pass, before the later ones find what was created or renamed meanwhile.
 
+## Fix
+
+The map records that the last pass has ended. Until then each `quota set` walks again, and `quota report` marks the quota.
+
 ## Test
 
-`repeated_quota_set_skips_directory.py`, which is expected to fail.
-
-## Known issue
-
-| Group | Severity | Trigger | Result | To avoid it |
-|---|---|---|---|---|
-| Full or damaged disks | wrong answer | The first `nelfs quota set` of a directory is interrupted after its first pass | Directories that were created during that pass have no limit | `nelfs quota clear`, and set it again |
+`repeated_quota_set_skips_directory.py`.

@@ -16,7 +16,7 @@ A mutation waits for its reservation in the paused log while it holds its name a
 
 ## Fix
 
-A mutation that arrives during a pause waits before it takes its locks. One that was admitted, and takes over 10 ms to reach the log, can still delay reads of its files.
+A mutation that arrives during a pause waits before it takes its locks. The pause begins once the earlier ones have ended.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # checks-7: a creation gives EXDEV during the first walk of a quota
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -14,12 +14,10 @@ The tester who checked the promises of new code.
 
 `prepareCreate` makes the file without a name, with the directory's project at that time, and then waits in the paused log. The batch changes the directory's project, so the link fails.
 
+## Fix
+
+A pause begins only once every admitted mutation has ended, and later ones wait before they prepare anything.
+
 ## Test
 
-`create_fails_during_quota_set.py`, which is expected to fail.
-
-## Known issue
-
-| Group | Severity | Trigger | Result | To avoid it |
-|---|---|---|---|---|
-| Full or damaged disks | wrong answer | A file is created while `nelfs quota set` changes its directory's project | `EXDEV` | Repeat the call |
+`create_fails_during_quota_set.py`.

@@ -1,6 +1,6 @@
 # checks-9: a crash during a quota's walk leaves the replicas with different projects
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -14,12 +14,10 @@ The primary was killed inside a batch, with the project on 125 of 1,500 files. T
 
 A batch is in neither replica's change journal. Only a primary that survives a failed batch starts a scan.
 
+## Fix
+
+The primary makes a durable note before each batch, and removes it once both replicas have the batch. A start that finds it removes the journal of changes, so the next catch-up scans.
+
 ## Test
 
-`quota_projects_differ_after_crash.py`, which is expected to fail.
-
-## Known issue
-
-| Group | Severity | Trigger | Result | To avoid it |
-|---|---|---|---|---|
-| Full or damaged disks | wrong answer | A primary crashes during `nelfs quota set` or `clear` | The replicas have different projects, so the limit can end at the next failover | `nelfs volume rescan` |
+`quota_projects_differ_after_crash.py`.

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# reproduction: bug=checks-7 set=6.12 expected=create_result=EXDEV
+# reproduction: bug=checks-7 set=6.12 expected=pass
 """A file's creation must succeed while `nelfs quota set` gives its directory a project."""
 import os
 

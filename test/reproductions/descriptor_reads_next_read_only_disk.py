@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# reproduction: bug=checks-11 set=long expected=read_result=b'secret'
+# reproduction: bug=checks-11 set=long expected=pass
 """A descriptor of a read-only volume must not read a file of another file system that is later mounted at the same path.
 
 `mkfs.ext4 -d` numbers inodes in order, and gives each the generation 0.

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# reproduction: bug=checks-9 set=6.12 expected=compare_exit_status=1
+# reproduction: bug=checks-9 set=6.12 expected=pass
 """The replicas must have the same projects once a `nelfs quota set` that the primary's crash interrupted has been repeated."""
 import os
 import signal

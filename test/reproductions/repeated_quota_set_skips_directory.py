@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# reproduction: bug=checks-10 set=6.12 expected=has_project=False
+# reproduction: bug=checks-10 set=6.12 expected=pass
 """Repeating an interrupted `nelfs quota set` must give the project to a directory that was created during its first pass."""
 import os
 

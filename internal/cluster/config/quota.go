@@ -22,6 +22,8 @@ type Quota struct {
 	// Path is relative to the volume, and "." for all of it. The quota follows the directory through a rename, and Path does not.
 	Path      string `toml:"path"`
 	ProjectID uint32 `toml:"project"`
+	// IsCounted is set once every file has the project. Until then, `nelfs quota set` visits the files again.
+	IsCounted bool `toml:"counted,omitempty"`
 	QuotaLimits
 }
 

@@ -101,6 +101,9 @@ func (t *target) changeRoute(ctx context.Context, edit func(route *config.Route,
 
 func (t *target) assignProject(ctx context.Context, projectID uint32) (changedCount int, _ error) {
 	input := assignRequest{t.route.Name, t.path, assignment{From: t.ProjectID, To: projectID}}
+	if input.From == projectID { // An interrupted walk has left some files with the project above.
+		input.From = t.ParentProjectID
+	}
 	for _, quota := range t.admin.GetMap().Volumes[t.route.Name].Quotas {
 		input.Kept = append(input.Kept, quota.ProjectID)
 	}
@@ -112,6 +115,15 @@ func (t *target) assignProject(ctx context.Context, projectID uint32) (changedCo
 	return changedCount, nil
 }
 
+func (t *target) setCounted(ctx context.Context, projectID uint32, isCounted bool) error {
+	return t.changeRoute(ctx, func(route *config.Route, _ uint64) error {
+		if index := slices.IndexFunc(route.Quotas, func(quota config.Quota) bool { return quota.ProjectID == projectID }); index >= 0 {
+			route.Quotas[index].IsCounted = isCounted
+		}
+		return nil
+	})
+}
+
 // checkAssignment returns an error if the directory cannot get the project of the quota at index, which is -1 for a new one.
 func (t *target) checkAssignment(index int) error {
 	switch {
@@ -119,7 +131,7 @@ func (t *target) checkAssignment(index int) error {
 		return fmt.Errorf("%s is not a directory; give a path without symlinks", t.namespacePath)
 	case t.ProjectID != 0 && t.ProjectID != t.ParentProjectID && t.ProjectID < config.FirstProjectID:
 		return fmt.Errorf("%s has the project %d, which nelfs did not give it; keep using that, or remove it with `chattr -R -p 0 -P` and `nelfs volume rescan`", t.namespacePath, t.ProjectID)
-	case t.MirrorProblem != "" && (index < 0 || t.route.Quotas[index].ProjectID != t.ProjectID):
+	case t.MirrorProblem != "" && (index < 0 || t.route.Quotas[index].ProjectID != t.ProjectID || !t.route.Quotas[index].IsCounted):
 		return errors.New(t.MirrorProblem)
 	}
 	return nil
@@ -164,6 +176,7 @@ func Set(ctx context.Context, admin *control.Follower, namespacePath string, cha
 				}
 			}
 			quota.Path, quota.QuotaLimits = t.path, applyLimits(quota.QuotaLimits, change.Bytes, change.Files)
+			quota.IsCounted = quota.IsCounted && t.ProjectID == quota.ProjectID // or else this directory has replaced the counted one
 			route.Quotas[index] = quota
 		}
 		return nil
@@ -173,9 +186,11 @@ func Set(ctx context.Context, admin *control.Follower, namespacePath string, cha
 	if result.Warnings, err = t.callReplicas(ctx, routeApply, t.route.Name); err != nil {
 		return result, fmt.Errorf("the limits are saved, but do not apply yet: %w", err)
 	}
-	if setsProject && t.ProjectID != quota.ProjectID { // The directory itself gets the project last.
+	if setsProject && !quota.IsCounted {
 		onAssign()
-		result.AssignedCount, err = t.assignProject(ctx, quota.ProjectID)
+		if result.AssignedCount, err = t.assignProject(ctx, quota.ProjectID); err == nil {
+			err = t.setCounted(ctx, quota.ProjectID, true)
+		}
 	}
 	return result, err
 }
@@ -198,6 +213,9 @@ func Clear(ctx context.Context, admin *control.Follower, namespacePath string) (
 	if projectID != 0 && t.Exists {
 		if t.MirrorProblem != "" {
 			return result, fmt.Errorf("%s; meanwhile, `nelfs quota set --bytes none --files none` lifts the limits", t.MirrorProblem)
+		}
+		if err := t.setCounted(ctx, projectID, false); err != nil {
+			return result, err
 		}
 		t.ProjectID = projectID // After an interrupted Set, only directories below it have that.
 		if result.AssignedCount, err = t.assignProject(ctx, t.ParentProjectID); err != nil {

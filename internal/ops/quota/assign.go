@@ -97,6 +97,10 @@ func (k *Keeper) runBatchOnReplicas(ctx context.Context, batch batchRequest) (ch
 	if err != nil {
 		return 0, err
 	}
+	endChange, err := served.BeginUnloggedChange()
+	if err != nil {
+		return 0, err
+	}
 	var standby sync.WaitGroup
 	var standbyErr error
 	if before.Role == failover.RolePrimary {
@@ -108,13 +112,13 @@ func (k *Keeper) runBatchOnReplicas(ctx context.Context, batch batchRequest) (ch
 		})
 	}
 	changedCount, err = k.runBatch(batch)
-	served.NoteUnloggedChange() // of the files' ctimes
 	standby.Wait()
 	after, mirrorErr := k.checkMirror(batch.Volume)
 	if mirrorErr == nil && (after.Role != before.Role || after.Peer != before.Peer) {
 		mirrorErr = errors.New("the volume's replicas changed meanwhile; repeat the command")
 	}
-	if err = cmp.Or(err, standbyErr, mirrorErr); err != nil && after.Role == failover.RolePrimary { // The trees may differ now.
+	err = cmp.Or(err, standbyErr, mirrorErr)
+	if endChange(err == nil); err != nil && after.Role == failover.RolePrimary { // The trees may differ now.
 		err = errors.Join(err, k.mirrors.Rescan(batch.Volume))
 	}
 	return changedCount, err

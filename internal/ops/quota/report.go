@@ -80,7 +80,7 @@ func reportVolume(ctx context.Context, client *control.Client, route config.Rout
 			row.UID = &used.ID
 			rows = append(rows, row)
 		} else if index := slices.IndexFunc(route.Quotas, func(quota config.Quota) bool { return quota.ProjectID == used.ID }); !isByUser && index >= 0 {
-			row.Path, row.IsMisplaced = path.Join(route.Path, route.Quotas[index].Path), !used.IsAtPath
+			row.Path, row.IsMisplaced = path.Join(route.Path, route.Quotas[index].Path), !used.IsAtPath || !route.Quotas[index].IsCounted
 			rows = append(rows, row)
 		}
 	}

@@ -12,6 +12,8 @@ const (
 	ChangeJournalName      = "changes"
 	ProbeName              = "probe"
 	RollbackMarkerName     = "rolled-back"
+	UnloggedChangeName     = "unlogged-change"
+	FileSystemIDName       = "file-system"
 	AcceptedRollbackName   = "rollback-accepted"
 )
 

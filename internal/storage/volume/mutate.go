@@ -42,7 +42,8 @@ func (v *Volume) Mutate(call *fscall.Call) error {
 		if request.Op == protocol.OpLock {
 			return v.coherence.ChangeLock(call)
 		}
-		v.waitForResume()
+		v.enterTree()
+		defer v.leaveTree()
 		v.link.BeginMutation(call)
 		defer v.link.EndMutation(call)
 		noted := v.coherence.MakeChangeSet(call)

@@ -16,10 +16,6 @@ const (
 	maxPauseAttemptCount = 20
 )
 
-// pauseAdmissionDelay lets the mutations that have just passed waitForResume reach the log. One that
-// is slower waits for the log with its locks, and so delays the reads of its files.
-const pauseAdmissionDelay = 10 * time.Millisecond
-
 // WaitForReplays returns nil once the tree has the writes that were acknowledged before this start. Unlike a
 // call, it never ends a replay as failed, which would lose the writes of a mount that is only cut off.
 func (v *Volume) WaitForReplays(ctx context.Context) error {
@@ -66,14 +62,19 @@ func (v *Volume) tryPauseTree() (start time.Time, resume func(), _ error) {
 	v.pauseMu.Lock()
 	start, resumed := time.Now(), make(chan struct{})
 	v.resumed.Store(&resumed)
-	time.Sleep(pauseAdmissionDelay)
-	readmitWrites := v.largeWrites.ExcludeWrites()
-	resumeLog, err := v.log.Pause(pauseDrainTimeout)
+	// A create has made its file before it reaches the log, so the log's pause alone would leave it half done.
+	for ; v.mutationCount.Load() > 0 && time.Since(start) < pauseDrainTimeout; time.Sleep(time.Millisecond) {
+		v.largeWrites.ExcludeWrites()() // It undoes the running ones.
+	}
+	var resumeLog func()
+	err := wal.ErrPauseTimeout
+	if time.Since(start) < pauseDrainTimeout || v.mutationCount.Load() == 0 {
+		resumeLog, err = v.log.Pause(pauseDrainTimeout)
+	}
 	resume = func() {
 		if resumeLog != nil {
 			resumeLog()
 		}
-		readmitWrites()
 		v.resumed.Store(nil)
 		close(resumed)
 		v.pauseMu.Unlock()
@@ -88,9 +89,16 @@ func (v *Volume) tryPauseTree() (start time.Time, resume func(), _ error) {
 	return start, resume, nil
 }
 
-// waitForResume precedes a mutation's name and inode locks, so that reads continue during a pause.
-func (v *Volume) waitForResume() {
-	if resumed := v.resumed.Load(); resumed != nil {
-		v.lifecycle.WaitForSignal(*resumed, nil)
+// enterTree precedes a mutation's name and inode locks, so that reads continue during a pause.
+func (v *Volume) enterTree() {
+	for v.mutationCount.Add(1); ; v.mutationCount.Add(1) {
+		resumed := v.resumed.Load()
+		if resumed == nil {
+			return
+		}
+		v.leaveTree()
+		<-*resumed
 	}
 }
+
+func (v *Volume) leaveTree() { v.mutationCount.Add(-1) }

@@ -1,9 +1,15 @@
 package volume
 
 import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/storage/backing"
+	"nelmark.example/nelfs/internal/storage/changejournal"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -15,8 +21,29 @@ type Quotas interface {
 	HasProjects() bool
 }
 
-// NoteUnloggedChange follows a change of attributes that this process has made outside a call. Nothing is then answered from memory or a cache.
-func (v *Volume) NoteUnloggedChange() { v.watch.CountOwnChange() }
+// BeginUnloggedChange precedes a change of attributes that this process makes on both replicas, outside any call. After end,
+// nothing older is answered from memory or a cache. Unless that isComplete, the catch-up after this replica's next start scans.
+func (v *Volume) BeginUnloggedChange() (end func(isComplete bool), _ error) {
+	if err := errors.Join(v.store.AddNoteWithReserve(backing.UnloggedChangeName), v.stateLock.Sync()); err != nil {
+		return nil, err
+	}
+	return func(isComplete bool) {
+		if v.watch.CountOwnChange(); isComplete {
+			_ = os.Remove(filepath.Join(v.options.StateDirectory, backing.UnloggedChangeName)) // A leftover costs one scan.
+		}
+	}, nil
+}
+
+// removeOutdatedJournal removes the journal of changes if it lacks one that BeginUnloggedChange has announced.
+func removeOutdatedJournal(stateDirectory string) error {
+	note := filepath.Join(stateDirectory, backing.UnloggedChangeName)
+	if _, err := os.Lstat(note); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err := changejournal.Remove(stateDirectory); err != nil {
+		return err
+	}
+	return os.Remove(note)
+}
 
 // convertQuotaError returns EDQUOT for the ENOSPC with which XFS refuses a call in a project that is at its limit.
 func (v *Volume) convertQuotaError(request *protocol.Request, errno unix.Errno) unix.Errno {

@@ -100,6 +100,11 @@ func createState(options Options, isStandby bool, finish func(*Volume) error) er
 	if err := errors.Join(changejournal.Remove(options.StateDirectory), createLog(options), lock.Close()); err != nil {
 		return err
 	}
+	if options.IsReadOnly {
+		if err := options.recordFileSystem(); err != nil {
+			return err
+		}
+	}
 	v, err := load(options, isStandby)
 	if err != nil {
 		return err
@@ -138,7 +143,10 @@ func (o *Options) checkState() error {
 	if evidence, err := os.ReadFile(filepath.Join(o.StateDirectory, backing.RollbackMarkerName)); err == nil {
 		return history.RollbackError{Evidence: string(evidence)}
 	}
-	return o.checkLayout()
+	if err := o.checkLayout(); err != nil || !o.IsReadOnly {
+		return err
+	}
+	return o.checkRecordedFileSystem()
 }
 
 func (o *Options) checkLayout() error {
@@ -170,20 +178,6 @@ func (o *Options) checkLayout() error {
 		return nil
 	}
 	return err
-}
-
-// checkReadOnlyTree accepts a file system that is unsafe for recovery, since nothing is written to it.
-func checkReadOnlyTree(directory string) error {
-	var status unix.Statfs_t
-	if err := unix.Statfs(directory, &status); err != nil {
-		return fmt.Errorf("statfs %q: %w", directory, err)
-	} else if status.Flags&unix.ST_RDONLY == 0 {
-		return fmt.Errorf("%q is on a writable mount; mount it with the option ro, or serve it as an ordinary volume with `nelfs export set --default ro`", directory)
-	}
-	if err := CheckFileSystem(directory); !errors.Is(err, ErrUnsafeFileSystem) {
-		return err
-	}
-	return nil
 }
 
 const layoutRemedy = "export a subdirectory of the file system, and put the state directory beside it"

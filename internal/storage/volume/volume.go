@@ -107,8 +107,9 @@ type Volume struct {
 	committer   *commit.Committer
 
 	// resumed is nil unless PauseTree holds new mutations back, until it is closed. pauseMu is held from a pause to its resume.
-	resumed atomic.Pointer[chan struct{}]
-	pauseMu sync.Mutex
+	resumed       atomic.Pointer[chan struct{}]
+	pauseMu       sync.Mutex
+	mutationCount atomic.Int64 // between enterTree and leaveTree
 
 	primaryLease
 	isProbing    atomic.Bool  // see probeStalledLog
@@ -182,6 +183,9 @@ func load(options Options, isNewStandby bool) (_ *Volume, err error) {
 		v.follower = recovery.NewFollower(v.replica, &recovery.FollowerState{})
 	}
 	v.tree.SetSalt(history.GetSalt(v.replicaID)) // a checkpoint replaces both
+	if err := removeOutdatedJournal(getDescriptorPath(v.stateLock)); err != nil {
+		return nil, err
+	}
 	if err := v.openJournal(); err != nil {
 		return nil, err
 	}
