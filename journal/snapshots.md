@@ -14,7 +14,7 @@ The options below were weighed on paper; only the chosen ones were built.
 | Only the storage's own freeze | Lost. It can keep half of a large write, or a `mkdir` without its mode ([journal-40](bugs/journal-40.md)) |
 | **The pause that ends a catch-up**: undo the in-place writes, grant no log reservation, wait for the standby's tree | Chosen. A mutation pays two atomic additions, so that it waits before its locks |
 
-Each file system is synced before the pause, so that the freeze has little to write. A drain that takes 0.5 s is given up and tried again, so one slow `fallocate` cannot hold all other calls. The storage command gets 10 s and not 2 s: on a slow LVM, a limit of 2 s would give no snapshot at all.
+Each file system is synced before the pause, so that the freeze has little to write. A drain that takes 0.5 s is given up and tried again, with up to 2.5 s, so one slow `fallocate` cannot hold all other calls. The storage command gets 10 s and not 2 s: on a slow LVM, a limit of 2 s would give no snapshot at all.
 
 ## Where the list lives
 

@@ -10,7 +10,8 @@ import (
 	"nelmark.example/nelfs/internal/storage/wal"
 )
 
-// A pause that a running mutation delays by pauseDrainTimeout is given up, and tried again after that long.
+// A pause that a running mutation delays is given up, and tried again after pauseDrainTimeout. Its
+// timeout starts at that, and grows to five times as much, so that a volume whose disk is slow is paused too.
 const (
 	pauseDrainTimeout    = 500 * time.Millisecond
 	maxPauseAttemptCount = 20
@@ -45,10 +46,11 @@ func (v *Volume) WaitForReplays(ctx context.Context) error {
 // Later mutations wait from start until resume is called.
 func (v *Volume) PauseTree(ctx context.Context) (start time.Time, resume func(), err error) {
 	for attempt := 1; ; attempt++ {
-		if start, resume, err = v.tryPauseTree(); !errors.Is(err, wal.ErrPauseTimeout) {
+		timeout := pauseDrainTimeout * time.Duration(1+(attempt-1)/4)
+		if start, resume, err = v.tryPauseTree(timeout); !errors.Is(err, wal.ErrPauseTimeout) {
 			return start, resume, err
 		} else if attempt == maxPauseAttemptCount {
-			return start, nil, fmt.Errorf("a running change took over %v in each of %d attempts to pause the volume; see `nelfs status` and `nelfs top`", pauseDrainTimeout, attempt)
+			return start, nil, fmt.Errorf("a running change outlasted each of %d attempts to pause the volume, the last of %v; see `nelfs status` and `nelfs top`", attempt, timeout)
 		}
 		select {
 		case <-ctx.Done():
@@ -58,18 +60,18 @@ func (v *Volume) PauseTree(ctx context.Context) (start time.Time, resume func(),
 	}
 }
 
-func (v *Volume) tryPauseTree() (start time.Time, resume func(), _ error) {
+func (v *Volume) tryPauseTree(timeout time.Duration) (start time.Time, resume func(), _ error) {
 	v.pauseMu.Lock()
 	start, resumed := time.Now(), make(chan struct{})
 	v.resumed.Store(&resumed)
 	// A create has made its file before it reaches the log, so the log's pause alone would leave it half done.
-	for ; v.mutationCount.Load() > 0 && time.Since(start) < pauseDrainTimeout; time.Sleep(time.Millisecond) {
+	for ; v.mutationCount.Load() > 0 && time.Since(start) < timeout; time.Sleep(time.Millisecond) {
 		v.largeWrites.ExcludeWrites()() // It undoes the running ones.
 	}
 	var resumeLog func()
 	err := wal.ErrPauseTimeout
-	if time.Since(start) < pauseDrainTimeout || v.mutationCount.Load() == 0 {
-		resumeLog, err = v.log.Pause(pauseDrainTimeout)
+	if time.Since(start) < timeout || v.mutationCount.Load() == 0 {
+		resumeLog, err = v.log.Pause(timeout)
 	}
 	resume = func() {
 		if resumeLog != nil {
