@@ -37,7 +37,7 @@ The price is that no snapshot is taken while the authority is down.
 
 The index has its own process. In the mount process, its connection would have to be part of the handoff, and a walk of that process to a snapshot would wait for itself.
 
-At first no `stat` of a placeholder mounted it, as with autofs, and `cp -ax` then skipped every subdirectory ([checks-2](bugs/checks-2.md)). Mounting for every `stat` would make `ls -l` mount all 38. So only a process that has just listed them gets the placeholder's attributes, which the map has.
+At first no `stat` of a placeholder mounted it, as with autofs, and `cp -ax` then skipped every subdirectory ([checks-2](bugs/checks-2.md)). Mounting for every `stat` would make `ls -l` mount all 38. Exempting every process that has just listed them broke `rsync` and `os.fwalk` ([checks-13](bugs/checks-13.md)). So only `ls` and the shells get the placeholder's attributes, which the map has.
 
 ## Two copies
 

@@ -1,6 +1,6 @@
 # checks-13: a walk that starts at the list of snapshots skips them
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -14,12 +14,10 @@ Python's `os.fwalk` of `/.snapshots/VOLUME` finds no file in a snapshot that is 
 
 A process that has just listed the snapshots gets a placeholder's attributes, so that `ls -l` mounts nothing; see [checks-2](checks-2.md). The directory that it then opens has another `st_dev`.
 
+## Fix
+
+Only `ls` and the shells get a placeholder's attributes. Any other program's `stat` mounts the snapshot.
+
 ## Test
 
-`walk_of_all_snapshots_skips_them.py`, which is expected to fail.
-
-## Known issue
-
-| Group | Severity | Trigger | Result | To avoid it |
-|---|---|---|---|---|
-| Backups, restores and failover | wrong answer | One process lists a volume's snapshots and then enters them, as `os.fwalk` and `rsync` do | It skips those that are not mounted yet, or gets `ESTALE` | Start at each snapshot |
+`walk_of_all_snapshots_skips_them.py`.

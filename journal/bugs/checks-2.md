@@ -16,7 +16,7 @@ The tester who checked the promises of new code.
 
 ## Fix
 
-A `stat` of the placeholder mounts the snapshot, unless its process has listed the snapshots within 10 s, as `ls -l` has.
+A `stat` of the placeholder mounts the snapshot, unless `ls` or a shell makes it within 10 s of listing the snapshots.
 
 ## Test
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# reproduction: bug=checks-13 set=long expected=file_names=\[\]
+# reproduction: bug=checks-13 set=long expected=pass
 """A walk that starts at the list of a volume's snapshots must find their files. os.fwalk compares each stat with a later fstat."""
 import os
 

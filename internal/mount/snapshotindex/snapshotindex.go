@@ -2,7 +2,7 @@
 // directories without a server, and has a snapshot mounted on one when a program enters it.
 //
 // It does the job of autofs, which not every kernel has. A stat of NAME mounts it too, since a
-// program such as `cp -x` relies on its device. Only a process that has just listed the volume's
+// program such as `cp -x` relies on its device. Only one of browsingPrograms that has just listed the volume's
 // snapshots gets the placeholder's attributes instead, so `ls -l` is free.
 //
 // A request inside a placeholder cannot wait for the mount: the kernel holds the placeholder's
@@ -41,6 +41,9 @@ const (
 	// mountTimeout also ends the deadlock of a retry whose dentry was evicted meanwhile, which would block the mount's own walk.
 	mountTimeout = 20 * time.Second
 )
+
+// browsingPrograms stat each name of a listing, to show or complete it, and never rely on its device afterwards.
+var browsingPrograms = []string{"ls", "bash", "zsh", "tcsh", "fish"}
 
 // Entry is a directory in the index.
 type Entry struct {
@@ -125,7 +128,7 @@ func (d *directory) isBrowsing(process uint32) bool {
 }
 
 func (d *directory) Readdir(ctx context.Context) (fs.DirStream, syscall.Errno) {
-	if d.volume != "" {
+	if d.volume != "" && slices.Contains(browsingPrograms, procstatus.ReadField(getThreadID(ctx), "Name")) {
 		d.noteListing(readProcessID(ctx))
 	}
 	entries, err := d.source.List(d.volume)

@@ -2,17 +2,22 @@
 package procstatus
 
 import (
-	"bytes"
 	"fmt"
 	"os"
 	"strconv"
+	"strings"
 )
 
-// ReadID returns the value of a field such as "Tgid" or "PPid", or zero for a thread that has exited.
-func ReadID(threadID uint32, field string) uint32 {
+// ReadField returns the value of a field such as "Name", or "" for a thread that has exited.
+func ReadField(threadID uint32, field string) string {
 	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", threadID))
-	_, rest, _ := bytes.Cut(status, []byte("\n"+field+":\t"))
-	value, _, _ := bytes.Cut(rest, []byte("\n"))
-	id, _ := strconv.ParseUint(string(value), 10, 32)
+	_, rest, _ := strings.Cut("\n"+string(status), "\n"+field+":\t")
+	value, _, _ := strings.Cut(rest, "\n")
+	return value
+}
+
+// ReadID is ReadField for a field such as "Tgid" or "PPid". It returns zero for a thread that has exited.
+func ReadID(threadID uint32, field string) uint32 {
+	id, _ := strconv.ParseUint(ReadField(threadID, field), 10, 32)
 	return uint32(id)
 }
