@@ -46,8 +46,18 @@ func (d *Directory) WriteStagePart(session uint64, part *record.StagePart, run f
 	})
 }
 
-// MapStage maps a stage of length bytes into memory.
+// MapStage maps a stage of length bytes into memory. Only system calls may read that, since a failed read would raise SIGBUS.
 func (d *Directory) MapStage(session, stageID, length uint64) ([]byte, error) {
+	stage, err := d.openCompleteStage(session, stageID, length)
+	if err != nil {
+		return nil, err
+	}
+	defer stage.Close()
+	return unix.Mmap(stage.FD, 0, int(length), unix.PROT_READ, unix.MAP_SHARED)
+}
+
+// openCompleteStage gives ESTALE unless the stage has length bytes.
+func (d *Directory) openCompleteStage(session, stageID, length uint64) (_ *tree.File, err error) {
 	fd, err := unix.Open(d.GetStagePath(session, stageID), unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if errors.Is(err, unix.ENOENT) {
 		return nil, unix.ESTALE
@@ -55,7 +65,11 @@ func (d *Directory) MapStage(session, stageID, length uint64) ([]byte, error) {
 		return nil, err
 	}
 	stage := &tree.File{FD: fd}
-	defer stage.Close()
+	defer func() {
+		if err != nil {
+			stage.Close()
+		}
+	}()
 	if err := stage.Stat(); err != nil || stage.Attributes.Size != length {
 		return nil, cmp.Or(err, error(unix.ESTALE))
 	}
@@ -63,7 +77,7 @@ func (d *Directory) MapStage(session, stageID, length uint64) ([]byte, error) {
 	if holeOffset, err := unix.Seek(fd, 0, unix.SEEK_HOLE); err != nil || uint64(holeOffset) != length {
 		return nil, cmp.Or(err, error(unix.ESTALE))
 	}
-	return unix.Mmap(fd, 0, int(length), unix.PROT_READ, unix.MAP_SHARED)
+	return stage, nil
 }
 
 // RemoveStage durably removes a stage, unless stageID is zero.

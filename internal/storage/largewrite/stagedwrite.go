@@ -82,15 +82,19 @@ func (m *Manager) LogStage(id record.RequestID, in *record.Intent, inPlace *InPl
 	if inPlace != nil {
 		return inPlace.Ship(mirror)
 	}
-	payload, mapErr := m.Stages.MapStage(id.Session, in.StageID, in.Length)
-	if mapErr != nil {
+	// It is not mapped, since a failure of the disk would then end the process with SIGBUS.
+	stage, openErr := m.Stages.openCompleteStage(id.Session, in.StageID, in.Length)
+	if openErr != nil {
 		in.StageID = absentStageID // not even if a late part completes it
 		return nil
 	}
-	defer func() { _ = unix.Munmap(payload) }()
-	for offset := 0; err == nil && offset < len(payload); offset += protocol.MaxDataSize {
-		part := record.StagePart{StageID: in.StageID, Offset: uint64(offset), Data: payload[offset:min(offset+protocol.MaxDataSize, len(payload))]}
-		err = m.logStagePart(id.Session, &part)
+	defer stage.Close()
+	buffer := make([]byte, protocol.MaxDataSize)
+	for offset := uint64(0); err == nil && offset < in.Length; offset += protocol.MaxDataSize {
+		var count int
+		if count, err = stage.ReadAt(buffer, offset); err == nil {
+			err = m.logStagePart(id.Session, &record.StagePart{StageID: in.StageID, Offset: offset, Data: buffer[:count]})
+		}
 	}
 	return err
 }
