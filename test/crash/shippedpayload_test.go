@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -33,7 +34,12 @@ func makeRunScript() (changes []protocol.Request, contents [][]byte) {
 
 // Both replicas crash at a step of the standby, which then serves. Its file has a
 // prefix of whole changes with their mtime, and every change that was synced.
-func TestFailoverDuringShippedPayloads(t *testing.T) {
+func TestFailoverDuringShippedPayloads(t *testing.T) { runPayloadTrials(t, false) }
+
+// Beside another bulk write of its user, a file's first payload is shipped too, right after its creation or truncation.
+func TestFailoverDuringShippedFirstPayloads(t *testing.T) { runPayloadTrials(t, true) }
+
+func runPayloadTrials(t *testing.T, hasOtherWriter bool) {
 	t.Parallel()
 	changes, contents := makeRunScript()
 	for _, fileSystem := range machine.FileSystems {
@@ -42,8 +48,12 @@ func TestFailoverDuringShippedPayloads(t *testing.T) {
 			p, random := newPair(t, fileSystem), newRandom(t)
 			for range 1 + 10**depth {
 				for _, crashStep := range []string{"payload-written", "payloads-synced", "sync log", "followed", "none"} {
-					for _, payloadCount := range []int64{pick[int64](random, 1, 4), pick[int64](random, 2, 3, 5, 6)} { // the first of a run, and a later one
-						runPayloadTrial(t, p, random, payloadTrial{changes, contents, crashStep, payloadCount, pick(random, crashModes...)})
+					payloadCounts := []int64{pick[int64](random, 1, 4), pick[int64](random, 2, 3, 5, 6)} // the first of a run, and a later one
+					if hasOtherWriter {
+						payloadCounts = []int64{pick[int64](random, 1, 8)}
+					}
+					for _, payloadCount := range payloadCounts {
+						runPayloadTrial(t, p, random, payloadTrial{changes, contents, crashStep, payloadCount, pick(random, crashModes...), hasOtherWriter})
 					}
 				}
 			}
@@ -58,12 +68,55 @@ type payloadTrial struct {
 	crashStep    string
 	payloadCount int64
 	mode         crashMode
+	// hasOtherWriter: an unlogged write of the same user is running throughout.
+	hasOtherWriter bool
+}
+
+// heldWrite is an unlogged write that stops after its intent.
+type heldWrite struct {
+	isArmed          atomic.Bool
+	held, isReleased chan struct{}
+	call             sync.WaitGroup
+}
+
+func (w *heldWrite) interceptStep(step machine.Step) error {
+	if step.Name == "intent-logged" && w.isArmed.Swap(false) {
+		close(w.held)
+		<-w.isReleased
+	}
+	return nil
+}
+
+// start returns once the write is held.
+func (w *heldWrite) start(client *machine.Client) {
+	const loggedCount = 4
+	file := createDeferrable(client, "other")
+	for index := range uint64(loggedCount + 1) {
+		write := file.NewRequest(protocol.OpWrite)
+		write.Offset, write.Data, write.Flags = index*protocol.MaxDataSize, makeData(0, protocol.MaxDataSize), protocol.FlagDeferrable
+		if index < loggedCount {
+			client.MustCall(write)
+			continue
+		}
+		w.isArmed.Store(true)
+		w.call.Go(func() { _, _ = client.Send(*client.Number(write, 0)) }) // only the first file is checked
+	}
+	<-w.held
+}
+
+func createDeferrable(client *machine.Client, path string) machine.File {
+	creation := machine.NewRequest(protocol.OpCreate, path)
+	creation.OpenFlags, creation.Mode, creation.Flags = unix.O_CREAT|unix.O_WRONLY, 0o644, protocol.FlagDeferrable
+	return machine.GetFile(client.MustCall(creation))
 }
 
 func runPayloadTrial(t *testing.T, p *pair, random *rand.Rand, trial payloadTrial) {
 	description := fmt.Sprintf("%s at %q after %d payloads, -seed %d", trial.mode, trial.crashStep, trial.payloadCount, *seed)
 	p.Primary.Options.LogSize, p.Standby.Options.LogSize = 20<<20, 20<<20
-	p.Primary.InterceptSteps(nil)
+	other := &heldWrite{held: make(chan struct{}), isReleased: make(chan struct{})}
+	releaseOther := sync.OnceFunc(func() { close(other.isReleased) })
+	defer releaseOther()
+	p.Primary.InterceptSteps(other.interceptStep)
 	p.Primary.Initialize()
 	p.EraseStandby()
 	standby := newInjector(t, p.Standby, trial.mode, rand.New(rand.NewPCG(random.Uint64(), 0)))
@@ -71,6 +124,11 @@ func runPayloadTrial(t *testing.T, p *pair, random *rand.Rand, trial payloadTria
 	require.NoError(t, p.OpenStandby())
 	p.Follow()
 	p.WaitForSync(t.Failed)
+	expectedPayloadCount := 6 // each run logs only its first 4 MiB
+	if trial.hasOtherWriter {
+		expectedPayloadCount = 14
+		other.start(p.Primary.NewClient("other"))
+	}
 	var payloadCount atomic.Int64
 	standby.setTrigger(func(step machine.Step) bool {
 		if step.Name == "payload-written" {
@@ -83,9 +141,8 @@ func runPayloadTrial(t *testing.T, p *pair, random *rand.Rand, trial payloadTria
 		return false
 	})
 
-	client, creation := p.Primary.NewClient("writer"), machine.NewRequest(protocol.OpCreate, "file")
-	creation.OpenFlags, creation.Mode, creation.Flags = unix.O_CREAT|unix.O_WRONLY, 0o644, protocol.FlagDeferrable
-	file := machine.GetFile(client.MustCall(creation))
+	client := p.Primary.NewClient("writer")
+	file := createDeferrable(client, "file")
 	syncedCount, modifyTimes := 0, map[int]protocol.Timestamp{}
 	for index := 0; index < len(trial.changes) && !standby.isCrashed.Load(); index++ {
 		change := trial.changes[index]
@@ -101,12 +158,14 @@ func runPayloadTrial(t *testing.T, p *pair, random *rand.Rand, trial payloadTria
 		}
 	}
 	if !standby.isCrashed.Load() {
-		require.EqualValues(t, 6, payloadCount.Load(), "each run logs only its first 4 MiB")
+		require.EqualValues(t, expectedPayloadCount, payloadCount.Load())
 	}
 	standby.crash(machine.Step{})
 	p.StopStandby()
 	standby.finishCrash()
+	releaseOther()
 	p.StopPrimary()
+	other.call.Wait()
 	p.SwapDisks()
 	require.NoError(t, p.StartPrimary(), description)
 	defer p.StopPrimary()

@@ -35,6 +35,10 @@ func (c *Committer) chooseLogging(in *record.Intent, writer uint64, isMirrored b
 	if !isLarge && c.Records.IsDurable(prior.Position) { // this writer would pay a sync of the file for each write
 		prior.Run = record.ExtensionRun{}
 	}
+	// A user whose other payloads are being synced shares those syncs, and would otherwise fill the log with the start of each file.
+	if isLarge && isMirrored && prior.Session == writer && prior.Size == in.PriorSize && c.Records.HasUnloggedWrites(in.Credentials.UID) {
+		prior.Run.Size = max(prior.Run.Size, minRunSize)
+	}
 	in.OmitPayload(followsPending || prior.Run.Size >= minRunSize || isLarge && !isMirrored)
 	in.Run = record.ExtensionRun{Size: prior.Run.Size + in.Length, LoggedPosition: prior.Run.LoggedPosition}
 	if !isMirrored || !in.IsUnlogged() || in.Run.LoggedPosition != 0 {

@@ -61,6 +61,13 @@ func (l *PayloadLimiter) Admit(ctx context.Context, uid uint32, size int64, befo
 	}, nil
 }
 
+// HasWrites reports whether user uid has a write that is admitted, or waits for that.
+func (l *PayloadLimiter) HasWrites(uid uint32) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.users[uid] != nil
+}
+
 func (l *PayloadLimiter) addWrites(uid uint32, count int) *userPayloads {
 	l.mu.Lock()
 	defer l.mu.Unlock()

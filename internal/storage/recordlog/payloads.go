@@ -129,6 +129,9 @@ func (l *Log) AdmitUnloggedWrite(uid uint32, size uint64) (*UnloggedWrite, error
 	return w, nil
 }
 
+// HasUnloggedWrites reports whether user uid has a write that is admitted, or waits for that.
+func (l *Log) HasUnloggedWrites(uid uint32) bool { return l.payloads.limiter.HasWrites(uid) }
+
 // AllowDeferral holds the covered position back for w. It must precede the append of w's intent, if DeferOutcome may follow.
 func (l *Log) AllowDeferral(w *UnloggedWrite) {
 	q := &l.payloads
