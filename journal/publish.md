@@ -53,6 +53,47 @@ memory, and half of the `memmove` was inside the flush or under the log's mutex.
 | The marker with several changes under way | A note for each; a barrier | A barrier. A primary's recovery already accepts any subset of changes that do not conflict |
 | What a group excludes | | Links and changes of an owner, since an unlink does not name a file that keeps another name. Everything that is synced, and exchanges |
 | Frames out of the log | Sync each file instead | No. Every mirrored write waits for its flush, so each would wait for a commit of both file systems' journals |
-| A larger ring | | Not tried. Waits for room are 11% of the time in mutations, and the farm's profile had none |
+| A larger ring | | Not tried then. Waits for room were 11% of the time in mutations, and the farm's profile had none. The next one had; see below |
 | Starting a batch's buffer at twice the previous size | | Not kept. Growing fell from 7% to 5% of the primary's CPU time, and the phase did not change |
 | The intent's token on an unmirrored volume | | Kept. A disk's flush is short, and the tokens are what shares an overloaded server fairly |
+
+## The ring, page faults and the shared log
+
+Profiles of the farm at 5fbfe53d, whose phase took 9.0 s against a limit of 2.3. Its primary was idle for 35 to 52% of the time.
+
+| Goroutine dumps | Most calls waited for | Cause |
+|---|---|---|
+| 1 and 2 of 14 | The mutex of the directory's stamps, and then the log | Each creation took that mutex four times, and it is held across system calls |
+| 3 to 11 | Room in the ring | 335 MB passed through 64 MiB, with 10 checkpoints of 346 ms. Each also waited for a round trip before and after that |
+| | The log's mutex | The batch grew under it, and those copies and their page faults took 3.4 s of CPU time |
+| 13 and 14 | The lock of the shared log | 4,800 appends alternated with 2,400 opens |
+
+One worker needs 13 serial round trips to the standby: two each for its two creations, its rename and its unlink, and one each for its two writes, its open and its two appends.
+It made up to 19. After a shared flush, which follows each append and each reordered change to the directory, its reply waited for the newest record of any caller.
+
+| Change | Before | Now |
+|---|---|---|
+| Checkpoints | Flushed before the snapshot, and after the tree's sync | Keep the open batch, and need only the records that the snapshot reflects |
+| Chains on the standby | Each append to the log ended a group: 14,000 of 15,400 groups | Writes to one file run in order inside a group |
+| The ring | 64 MiB | 256 MiB if 512 GiB are free. The farm's sparse images now have 1 TiB |
+| Segments | One buffer for a batch | A large record is copied before the mutex is taken, and nothing moves. Waits for mutexes fell from 7.4% to 3.1% of the primary's CPU time |
+| Pools | A new frame for each write; a spare buffer of each size in each P | Frames are reused, and all CPUs share the large buffers |
+| A reply's position | The newest | The last at its unlock |
+| Readers of a file | In order of arrival | All that wait enter together |
+| A parent's `stat` | Under the stamps' mutex | Without it |
+
+`TestPublish`, first round, 30 ms, on 32 otherwise idle vCPUs with disk images; three alternating runs, median (range) in seconds.
+
+| | Before | After |
+|---|--:|--:|
+| 5fbfe53d, against the first two changes | 3.78 (3.54–5.83) | 3.26 (3.11–3.32) |
+| 06d6d31, against all | 15.4 (13.4–21.4) | 2.13 (1.86–2.41) |
+
+The others were not measured by themselves there. On four saturated CPUs, a ring of 512 MiB alone took the later rounds from 3.55 s to 2.92.
+
+| Question | Options | Choice |
+|---|---|---|
+| The ring's size | Large everywhere; growing on demand; by the free space | The last. Each start reads the whole ring, and growing needs an empty one. An existing log keeps its size |
+| Frames out of the log while the ring is full | | No. A round of payload syncs takes as long as a checkpoint, for the same 32 MiB |
+| A limit on the batch's size, instead of segments | | No. It would cap the log at that size for each flush, just while checkpoints slow the disk |
+| Executing a directory's changes in the order of their intents, which ends the second flush | | Not built. On a mirrored volume that flush now overlaps with the wait for the standby's tree |

@@ -42,6 +42,7 @@ Three alternating runs of 7 s on 6 vCPUs, beside other benchmarks as in [publish
 | The same, mirrored | 3.0 (2.9–4.0) | 4.6 (4.4–5.0) |
 
 **Unmirrored writers lose 24%.** The other mount completes 20 times as many flushes on the same disk, and the disk is idle between rounds. Which of those costs more is not known.
+A later series on idle CPUs, which counted bytes instead of the files that were complete in time, gave a loss of 6% ([commit-targets.md](commit-targets.md)).
 
 ## What was found on the way
 
