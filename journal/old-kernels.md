@@ -59,3 +59,7 @@ Invalidating each name needs a table of all names, waits for the parent's lock, 
 
 - One guest had soft lockups on all four CPUs, in threads of `nelfs`, from 11 s after its boot, while it ran a script that starts a cluster and maps a file. The console showed no stacks. The emulator, the kernel and the mount are all possible causes.
 - In `RingOffsetsWithReusedEntry`, one asynchronous write gave `ECANCELED`. The guess is that io_uring failed to start a worker; it was not checked.
+
+## A panic of an emulated 6.12
+
+A guest with two CPUs stopped in `RingOffsetsWithReusedEntry` with `Oops: int3` at `fuse_send_one+0x85`, the static call of the tracepoint `fuse_request_send`. The dumped code had a `call` there, and no breakpoint. That is the emulator's fault for which the guest boots on one CPU: a CPU executes a breakpoint that the kernel has already removed. The kernel patches that call when a program is attached to the tracepoint or detached, so it can also happen after the boot; what patched it in this run was not traced. `GUEST_CPU_COUNT=1` excludes the race.
