@@ -107,6 +107,7 @@ test-injected-bugs: prepare-test
 	$(LONG_TEST) ./test/crash -run TestFailoverCheckersDetectInjectedBugs -inject-bugs -parallel=2
 	$(LONG_TEST) ./test/mirror -run TestInjectedBugsAreDetected -inject-bugs -parallel=2
 	$(LONG_TEST) ./test/cacheroute -run TestInjectedBugsAreDetected -inject-bugs -parallel=4
+	$(LONG_TEST) ./test/simulation -run TestInjectedBugsAreDetected -inject-bugs
 	$(LONG_TEST) ./test/simulation -run TestInjectedReadPathBugsAreDetected -inject-bugs
 	$(LONG_TEST) ./test/simulation -run TestInjectedFeedBugsAreDetected -inject-bugs -parallel=4
 	$(LONG_TEST) ./test/simulation -run TestInjectedCacheServerBugsAreDetected -inject-bugs
