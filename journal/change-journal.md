@@ -56,10 +56,9 @@ dispatcher also started a new task only when another ended, so the pages of one 
 
 ## The delay of a call
 
-In the farm job a catch-up held one call for 14 s. The limits allowed 10 s of throttling and a pause of 2.5 s. They are now 0.7 s and 1.1 s. That weakens the
-throttle, since N callers then make at least N/0.7 calls a second. For writes above 1 MiB it would have brought [mirror-12](bugs/mirror-12.md) back: eight writers of 64 MiB
-change more in 0.7 s than a pause can copy. They keep the limit of 10 s, and all calls get it after a minute at the lowest rate: such a standby would delay them as much once in sync. Shipping the log before the copy is complete would end that, and needs a way to apply a record to a file that is
-not yet equal.
+[catch-up-pacing.md](catch-up-pacing.md) has that.
+
+## A full disk
 
 A long run of the random test filled its disk, and the next catch-up scanned: one failed write had discarded the journal for good. It now stays in memory, and only its file is removed.
 

@@ -62,3 +62,12 @@ timeout, and one met a 76 s stall of the whole machine, after it had found the m
 `TestCrashesDuringRandomSequences` failed once at a load average above 300, on an
 unmirrored volume, with the mtime fix in place. The start of its output was not kept, and
 13 further runs passed, so the cause is unknown.
+
+## A rolling restart
+
+`nelfs bench farm --fault restart` restarts every server in turn under the farm job. With 16 mounts and six servers on one machine, in all four phases, no call failed, and the slowest took 0.64 s.
+
+An unmirrored volume was down for the whole stop of its server, most of which is the handover of mirrored volumes and of etcd's leadership. It now stops after those. The slowest call of one caller in each of nine restarts of three coordinators,
+in three alternating runs: a median of 0.49 s (0.30–0.92) before, and 0.26 s (0.18–0.62) now, which is about the start of the process. On a mirrored volume it is 0.01 to 0.08 s.
+
+One measurement showed restarts of 25 s. Its script had a file open on the mount while it started the server, so the `exec` waited for that file's close, which waited for the server.
