@@ -36,8 +36,9 @@ Seconds: median (range) of three alternating runs, against commit 5fbfe53d. `vol
 | 4,000 threads create files through 8 mounts | 1.2 (1.2–2.0) | 1.1 (1.1–1.2) | 0.05 (0.04–0.06) | 0.05 (0.04–0.05) |
 | 128 threads create in directories that the standby reads in 5 ms | 21.6 (20.8–29.4) | 24.2 (21.7–27.2) | 0.45 (0.38–0.77) | 0.72 (0.66–0.76) |
 | Eight writers replace 64 MiB in each call | 10.0 (9.6–10.6) | 9.1 (8.3–9.1) | 0.42 (0.30–0.60) | 0.31 (0.30–0.45) |
+| Two writers replace 512 MiB in each call | 25 and 28; one run timed out | 14.9 (13.3–16.9) | 0.59 and 1.06 | 0.06 (0.05–0.24) |
 
-The slowest of those writes took 4.0 s (3.1–4.8), against 5.7 s (5.1–7.9) before, and 1.3 to 2.2 s while the pair was in sync. So they miss the target by up to a second. What stands in the way is the copy's rate for data, 375 MiB/s in a trace of its rounds
+The slowest write of 512 MiB took 8.4 s (7.0–15.3), against 16.7 s. That of 64 MiB took 4.0 s (3.1–4.8), against 5.7 s (5.1–7.9) before, and 1.3 to 2.2 s while the pair was in sync. So they miss the target by up to a second. What stands in the way is the copy's rate for data, 375 MiB/s in a trace of its rounds
 on four busy CPUs: it reads and hashes each block on both replicas, and sends it through one connection with `net/rpc`.
 
 Eight mounts admit only some of the 4,000 threads at a time, so that row did not outrun the copy. Thousands of callers that do were run only in the model.

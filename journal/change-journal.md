@@ -83,3 +83,20 @@ fault keeps its P, so four were in flight. Reading that index sequentially first
 The first copy has not gained: the copier creates files under one mutex.
 
 `BenchmarkCatchUpUnderLoad`, once, with both replicas and 4,000 sessions that never rest on four busy CPUs: in sync after 22 s, and the slowest call took 1.7 s, against 1.1 s without a standby.
+
+## At a million files, and after a crash
+
+One tree of 1,000,000 files with four paced callers, on four CPUs of a busy machine. After each reboot the replica's caches are empty and its reads take 5 ms. Seconds from its start until it is in sync, three times each.
+`volume compare` found no difference after the twelve incremental catch-ups.
+
+| | Seconds | The disk's limit for the same reads |
+|---|--:|--:|
+| A pause of 2 s | 0.3 | |
+| A reboot of the standby | 1.0–1.2 | 0.6 |
+| A reboot of the primary | 1.0 | 0.6 |
+| A power loss of the primary | 1.1 | 0.6 |
+| A scan, with the journal deleted | 38.7, 40.1, 46.6 | 23.8 |
+| The first copy, once | 79 | |
+
+One byte appended to 4,000 MiB, in three runs on an idle machine: 0.5 to 0.6 s after a pause, and 0.4 to 0.6 s after a restart. **If the standby is killed just after that append, it takes 20.3 s**, since the whole file is compared at 200 MiB/s
+([mirror-14](bugs/mirror-14.md)). Commit 5fbfe53d took as long in that script. A directory that was changing at a crash is likewise listed whole. So after a crash the time follows the size of what was changing.

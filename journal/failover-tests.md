@@ -71,3 +71,12 @@ An unmirrored volume was down for the whole stop of its server, most of which is
 in three alternating runs: a median of 0.49 s (0.30–0.92) before, and 0.26 s (0.18–0.62) now, which is about the start of the process. On a mirrored volume it is 0.01 to 0.08 s.
 
 One measurement showed restarts of 25 s. Its script had a file open on the mount while it started the server, so the `exec` waited for that file's close, which waited for the server.
+
+## The whole of `make test-failover`
+
+Two runs on four CPUs of a busy machine. No call failed in either, and no history had a violation.
+
+| Commit | Rounds at a time | 560 failovers: p99; slowest | 308 other faults: p99; slowest | The other suites |
+|---|--:|---|---|---|
+| 5fbfe53d | 2 | 1.95; 2.42 s | 3.49; 4.43 s | Found [mirror-16](bugs/mirror-16.md) |
+| 512066d4 | 4 | 2.08; 4.06 s | 3.83; 5.57 s | Passed |

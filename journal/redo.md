@@ -103,3 +103,5 @@ On [simulated disks](change-journal.md#measurements), after 4 s of creates in 50
 | A standby: creates a second with reads of 5 ms, in percent of unmirrored | 9 (9–12) | 78 (48–82) |
 
 With reads of 0.5 ms the disk needs only 0.3 s, so the serial redo and the start of the process are what remains. The 48% is from the run in which the host was busiest.
+
+In three later runs with reads of 5 ms and 7,000 to 8,300 creates, it served after 5.1 to 5.5 s and after 6.3 to 7.0 s, for two layouts that ran side by side: 100 directories in each parent, and all in one. That is 1.5 and 1.9 to 2.0 times the disk's limit. A waiting call succeeded each time.

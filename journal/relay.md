@@ -28,6 +28,8 @@ Only the last was built.
 `TestWorkstationReachesPrimaryThroughAnotherServer` blocks one of two loaded mounts from the primary. In one run on a busy machine, no call failed, and the slowest took 15.5 s
 (16.8 s on a mirrored volume). 12 s of that is the wait for a silent connection, which must outlast a paused server.
 
+With 40 busy mounts whose packets to a mirrored volume's primary were dropped, no call failed or was repeated in three runs, and each mount's slowest took 15.9 to 18.1 s.
+
 The proxies of all other tests refuse relay connections, so their partitions still cut every path.
 
 ## Not done

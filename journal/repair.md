@@ -25,6 +25,11 @@ A failed disk on a live server counts as a loss too, since that is the more comm
   replica stays retired. `status` then says to repeat `remove-replica`.
 - Servers have no racks or sites, so a successor can share a power supply with its primary.
 
+## Measurement
+
+The standby of 1,000,000 empty files was killed, with a repair delay of 5 s and one caller. In one run, the copy began after 6.4 s and was in sync after 228 s. The slowest call took 0.53 s, and the replicas were identical.
+Other tests kept its four CPUs busy; a first copy of as many files took 79 s without those. The copier creates files under one mutex. Beside servers of a higher priority it made only 1,400 files a second, and an earlier run was ended after 600 s.
+
 ## Tests
 
 `test/deploy/repair_test.go` loses both original servers of a volume, one after the other, under one open file that is appended to.

@@ -35,3 +35,6 @@ Four mounts create and unlink files, on [simulated disks](change-journal.md#meas
 |---|--:|--:|--:|
 | The standby's, 40 ms | 15.9 (15.8–16.0) | 8.3 (7.4–10.6) | 659 (621–661) |
 | The primary's, 400 ms | 18.5 (17.7–18.9) | 7.9 (7.6–9.9) | 9,242 (8,809–11,612) |
+
+With flushes of 400 ms, in three later runs, `nelfs status` named a slow standby after 17.4 s (15.8–17.4), and a slow primary after 27.5 s (26.8–27.6). No call failed, and the p50 was then 6 ms, against 12 ms with both replicas.
+The second figure is close to the target of 30 s, and commit 5fbfe53d once took 29.9 s.
