@@ -105,3 +105,4 @@ of mutations. Reads now pass waiting mutations, so the callers of a closed loop 
 
 The scenario with a restart was stopped unfinished in two runs, at limits of 55 and 95 s for the whole test, before any call was seen to fail. In the first, its last call had completed 13.9 s after the resume, against 6.6 s at 06d6d31.
 The generator takes 16 to 48 s to start its callers beside a server that answers them at once.
+On four shared CPUs, the scenarios with a reset and a restart pass with 2,000 clients, and **fail with 4,000** (journal/bugs/loops-1.md).

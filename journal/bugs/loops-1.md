@@ -42,7 +42,10 @@ in which only the server starves.
 - **The first configuration has not passed, so the bug stays open.** One run had no `ETIMEDOUT`, but the one process of all clients left some without a ping for a whole lease, so a call gave
   `EIO` as documented. The last was stopped after 210 s, in which no call had expired. It probably needs a generator in several processes.
 - What remains is in the generator. Go runs goroutines that wake each other before those in its global queue, so some sessions probably get no CPU for a whole lease. With a yield before each operation no lease
-  expired, but a call timed out after the pause, with 14 GiB of memory in use. That was not kept. Without the four busy processes, the first configuration passed its one run.
+  expired, but a call timed out after the pause, with 14 GiB of memory in use. That was not kept.
+- **Without the four busy processes, only the scenario that keeps its connections passed,** in one run each. After a reset and after a restart a read gave `ETIMEDOUT`, and 06d6d31 passed its one run of the reset.
+  With 2,000 clients both passed, and their slowest calls took 26 s. The clients of 06d6d31 timed out against this server before the pause. That fits calls that age in the generator's
+  run queue, but no trace has excluded the server.
 - The server once had two Ps for each CPU, with which `rpc.IsSaturated` noticed a queue later. That was not the cause.
 
 ## Test
@@ -55,4 +58,4 @@ in which only the server starves.
 
 | Group | Severity | Trigger | Result | To avoid it |
 |---|---|---|---|---|
-| Outages and slow links | error or delay | One process has thousands of sessions with 256,000 calls in flight, and about one CPU, as the load generator can | A session can miss its lease, and its calls then give `EIO` | Give the clients CPUs of their own |
+| Outages and slow links | error or delay | One process has thousands of sessions with 256,000 calls in flight, and shares four CPUs or fewer with the server, as the load generator can | A session can miss its lease, and its calls then give `EIO`. After a pause of 10 s and a reconnection, a call can give `ETIMEDOUT` | Give the clients CPUs of their own |
