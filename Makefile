@@ -43,7 +43,7 @@ test: prepare-test
 # Rewrites the table by which the runner schedules, from the output of a `make test TEST_FLAGS=-race` that passed.
 update-test-costs:
 	test -s "$(LOG)"
-	sed -En 's/^(ok|xfail|xpass) +//p' "$(LOG)" | LC_ALL=C sort --stable --unique --key=1,2 >test/runner/costs.txt
+	sed -En 's/^(ok|skip|xfail|xpass) +//p' "$(LOG)" | LC_ALL=C sort --stable --unique --key=1,2 >test/runner/costs.txt
 
 # Runs a script for each known bug. SET is quick, long, a bug's ID or a script; see test/reproductions/README.md.
 test-reproductions: prepare-test

@@ -136,7 +136,8 @@ func (b *builder) addTestJobs(ctx context.Context, p *testPackage) error {
 	for _, name := range testNamePattern.FindAllString(output, -1) {
 		// The supervisor's timeout comes first, because it also gets the nodes' goroutine dumps.
 		arguments := []string{
-			p.binaryPath, "-test.paniconexit0", fmt.Sprint("-test.timeout=", timeout+time.Minute), fmt.Sprint("-test.v=", b.isVerbose),
+			p.binaryPath, "-test.paniconexit0", fmt.Sprint("-test.timeout=", timeout+time.Minute),
+			"-test.v", // only this shows a skip
 			"-test.run=" + strings.TrimSuffix("^"+name+"$/"+subtestPattern, "/"),
 		}
 		c := command{Arguments: append(arguments, b.testArguments...), Directory: p.directory, Environment: environment, Timeout: timeout}
@@ -149,9 +150,15 @@ func (b *builder) addTestJobs(ctx context.Context, p *testPackage) error {
 	return nil
 }
 
+// skipPattern matches the result line of a skipped test or subtest.
+var skipPattern = regexp.MustCompile(`(?m)^ *--- SKIP: .*`)
+
 func classifyTest(exitStatus int, output string) verdict {
 	if exitStatus != 0 || strings.Contains(output, "testing: warning: no tests to run") {
 		return verdictFailed
+	}
+	if skipPattern.MatchString(output) {
+		return verdictSkipped
 	}
 	return verdictPassed
 }

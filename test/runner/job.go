@@ -20,6 +20,7 @@ const (
 	verdictPassed          verdict = "ok"
 	verdictExpectedFailure verdict = "xfail" // an open bug has shown its symptom
 	verdictBugNotShown     verdict = "xpass" // an open bug has not, as races may
+	verdictSkipped         verdict = "skip"  // the test, or one of its subtests
 	verdictFailed          verdict = "FAIL"
 	verdictInterrupted     verdict = "interrupted"
 )

@@ -59,7 +59,7 @@ func parseOptions(arguments []string, output io.Writer) (options, error) {
 	})
 	flags.StringVar(&o.scriptBinary, "binary", "", "`path` of the nelfs binary for the scripts, with libnelfs.so beside it (default: the result of make build)")
 	flags.BoolVar(&o.usesRaceDetector, "race", false, "build the tests and their nelfs binary with the race detector")
-	flags.BoolVar(&o.isVerbose, "v", false, "pass -test.v, and print the output of jobs that pass too")
+	flags.BoolVar(&o.isVerbose, "v", false, "print the output of jobs that pass too")
 	flags.BoolVar(&o.isExclusive, "exclusive", false, "run each job while no other job runs on this machine")
 	flags.IntVar(&o.runCount, "count", 1, "run each job this many times; every failure counts")
 	flags.Float64Var(&o.cpuLimit, "cpus", 0, "admit this runner's jobs for at most this many CPUs (default: three quarters of the affinity)")

@@ -56,9 +56,14 @@ func (r *reporter) reportResult(result result, startTime time.Time) {
 		r.printIndented("logs: " + result.logDirectory)
 		return
 	}
-	if r.isVerbose {
+	switch {
+	case r.isVerbose:
 		r.printIndented(result.output)
-	} else if result.verdict != verdictPassed {
+	case result.verdict == verdictSkipped:
+		for _, line := range skipPattern.FindAllString(result.output, -1) {
+			r.printIndented(strings.TrimSpace(line))
+		}
+	case result.verdict != verdictPassed:
 		r.printIndented(getExcerpt(getLastLine(result.output), 200))
 	}
 	if err := os.RemoveAll(result.logDirectory); err != nil {

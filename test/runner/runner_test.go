@@ -139,3 +139,9 @@ func readMatchingFiles(t *testing.T, pattern string) string {
 	}
 	return string(texts)
 }
+
+func TestSkippedTestIsNotReportedAsPassed(t *testing.T) {
+	require.Equal(t, verdictSkipped, classifyTest(0, "=== RUN   TestQuota\n--- SKIP: TestQuota (0.00s)\nPASS\n"))
+	require.Equal(t, verdictSkipped, classifyTest(0, "--- PASS: TestQuota (0.00s)\n    --- SKIP: TestQuota/xfs (0.00s)\nPASS\n"))
+	require.Equal(t, verdictPassed, classifyTest(0, "--- PASS: TestQuota (0.00s)\nPASS\n"))
+}
