@@ -63,3 +63,7 @@ Invalidating each name needs a table of all names, waits for the parent's lock, 
 ## A panic of an emulated 6.12
 
 A guest with two CPUs stopped in `RingOffsetsWithReusedEntry` with `Oops: int3` at `fuse_send_one+0x85`, the static call of the tracepoint `fuse_request_send`. The dumped code had a `call` there, and no breakpoint. That is the emulator's fault for which the guest boots on one CPU: a CPU executes a breakpoint that the kernel has already removed. The kernel patches that call when a program is attached to the tracepoint or detached, so it can also happen after the boot; what patched it in this run was not traced. `GUEST_CPU_COUNT=1` excludes the race.
+
+## A timeout of an emulated catch-up
+
+`quota_suspension_reaches_other_volume.py` once waited 300 s in vain for `volume wait-sync`, on 6.1 with two emulated CPUs on a saturated host. That run kept no server logs, so its cause is unknown. With logs, the standby was in sync after 39 s and 75 s, and after 72 s with release 06d6d31. Of the 75 s, the catch-up took 16 s; the rest passed before it began, while the etcd members joined.
