@@ -106,6 +106,9 @@ stayed at 71,000 to 247,000 `stat` calls/s, where four gave 150,000 ([farm.md](f
 | **The primary rechecks repeatedly filled inodes** | One `stat` in 30 s for all caches, and one fill for each in 10 minutes instead of ten. Counted, not measured: no benchmark runs that long |
 | **The primary gives one cache's fill to the others** | The fill's system calls, goroutine and packet are paid once. With 16 caches, real fills were 18% of the primary's time in nelfs, and validations 20% |
 
+**Shared fills showed no gain on one machine.** `BenchmarkSessions` with the read-only mix on cold caches, and a primary of one CPU, ran 5fbfe53d and 14abdd90 alternately, three times each. Four caches gave 52,000 (52–60) calls/s before
+and 56,000 (48–71) after; eight gave 49,000 (38–52) and 44,000 (36–46); none gave 28,000 (27–32) and 25,000 (23–27). The primary was full in all of them, and no profile was taken. So the gain rests on the profile with 16 caches alone, which has no baseline.
+
 A shared fill needs no validation of its own: it is valid by the rule that a cache uses, so the feed only had to remember the latest position of each key's hash.
 
 ### A share for the primary

@@ -297,3 +297,73 @@ Two earlier runs did not reach it:
 
 **The question.** After the changes that those profiles led to, how many times as fast as 06d6d31 is each phase with 4,000 mounts, on the same machines, and where does the time go?
 And does a rolling restart of all 13 servers under the job fail any call? One machine cannot hold 4,000 mounts, and has no links to fill.
+
+**The answer.** Half of the workers launch 6.0 times as fast, compile 5.0 times and load 4.3 times. **The last worker gains only 3.1 to 3.7 times, against a target of 5.** The restart failed no call.
+
+14abdd90 ran three times and 06d6d31 twice, alternately, with 1 MiB of libraries, on 125 workstations of 4 CPUs and 13 servers of 8. Every result was right. A bare round trip took 1.3 to 1.5 ms, and all 13 servers gave 366,000 to 427,000
+bare requests/s and 7,100 to 7,750 MiB/s. The network is a user-space tunnel with one thread on each machine, and processors differ by up to a factor of 2. Three servers were profiled during the first publish.
+
+| Seconds: 50%; 90%; last | 14abdd90 | 06d6d31 | 14abdd90 | 06d6d31 | 14abdd90 | Times as fast, by the medians | Limit, 13 servers |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Launch | 16.8; 17.9; 30.3 | 93.9; 100; 102 | 17.6; 19.0; 31.0 | 116; 121; 127 | 23.8; 26.1; 37.9 | 6.0; 5.8; **3.7** | 10.3 to 10.9 |
+| Compile | 12.2; 13.2; 19.1 | 59.9; 63.1; 64.2 | 10.8; 11.6; 17.7 | 63.1; 65.4; 70.0 | 14.4; 15.5; 24.1 | 5.0; 4.9; **3.5** | 6.1 to 8.3 |
+| Load | 2.40; 3.56; 4.77 | 12.5; 13.4; 14.7 | 2.74; 5.97; 6.79 | 10.9; 13.1; 14.4 | 2.80; 3.17; 4.56 | 4.3; 3.7; **3.1** | 1.5 to 1.6 |
+| Publish | 3.63; 3.94; 4.01 | 8.74; 9.05; 9.19 | 3.97; 4.14; 4.21 | 7.41; 7.71; 8.16 | 3.13; 3.44; 3.54 | 2.2; 2.1; 2.2 | 1.1 to 1.7 |
+| Total | 35.0; 38.6; 58.2 | 175; 186; 190 | 35.0; 40.7; 59.7 | 198; 207; 220 | 44.1; 48.3; 70.1 | 5.3; 4.8; 3.4 | 19.6 to 22.4 |
+
+The limit is the counted calls ÷ the bare request rate of all servers at once, plus their bytes ÷ the bare bandwidth, in the runs of 14abdd90. On a local disk the job takes 0.04 to 0.10 s, and one worker alone 3.5 to 8.0 s.
+
+| Round trip, ms: p50; p99 | Launch | Compile | Load | Publish |
+|---|--:|--:|--:|--:|
+| 14abdd90 | 15–21; 46–103 | 15–17; 61–70 | 15–21; 82–226 | 164–220; 1,310–1,630 |
+| 06d6d31 | 94–114; 214–319 | 85–86; 178–206 | 62–66; 159–191 | 457–503; 2,380–3,420 |
+
+Up to the 90%, workers computed for at most 1% of their time, and waited for servers for 96 to 100%. The hosts, in the second run of 14abdd90; "other" is mostly the tunnel, whose thread is 12.5% of a server:
+
+| Phase | Host | nelfs | Other | Kernel network | Disk wait | Hypervisor | Idle | MiB/s sent |
+|---|---|--:|--:|--:|--:|--:|--:|--:|
+| Launch | The `software` primary | 14% | 13% | 3% | 1% | 11% | 59% | 7.5 |
+| | Its 12 caches | 11–16% | 8–18% | 3–4% | 0% | 1–45% | 34–63% | 9–47 |
+| | Median workstation | 18% | 16% | 2% | 0% | 6% | 58% | 3.1 at most |
+| | Busiest workstation | 20% | 7% | 2% | 0% | **59%** | 12% | 0.7 at most |
+| Compile | The `software` primary | 10% | 11% | 3% | 0% | 0% | 76% | 7.3 |
+| | Its 12 caches | 11–19% | 11–19% | 3–4% | 0–1% | 4–38% | 36–61% | 5–15 |
+| | Median workstation | 20% | 16% | 2% | 0% | 4% | 58% | 1.0 at most |
+| | Busiest workstation | 20% | 8% | 2% | 0% | **57%** | 13% | 0.7 at most |
+| Load | `show0`'s primary | 11% | 12% | 3% | 0% | 13% | 60% | 49 |
+| | `show1`'s primary | 18% | 2% | 2% | 0% | **57%** | 21% | 31 |
+| | Median workstation | 10% | 10% | 2% | 0% | 3% | 75% | 4.3 at most |
+| Publish | `show0`'s primary | 33% | 17% | 5% | 4% | 4% | 39% | 96 |
+| | Its standby | 19% | 11% | 2% | 5% | 3% | 60% | 75 at most |
+| | Median workstation | 4% | 6% | 1% | 0% | 2% | 88% | 1.1 |
+
+**Why the last were last.** In the launch and the compile they were on two to four workstations, most of which had lost 50 to 60% of their CPU time, and which were 12 to 17% idle. They made the same calls. In two loads they were in `show1`, whose primary had lost
+57% in the second: every cached call waits for a validation there. In the third they were on slow workstations too. Two publishes had no long tail, and in the third the last were the mirrored show's.
+In the first publish, that show's primary had on average 1,580 calls waiting for a flush of the log, 199 for the mutex of a directory's stamps, and none for space in the log.
+
+### A rolling restart
+
+`--fault restart --fault-phase all --fault-duration 0 --frames 10` stopped and started all 13 servers in turn, once in each phase. One run; **no call failed, and every result was right.**
+
+| Phase | 50%; 90%; last | Slowest call | All 13 restarted after | Slowest step |
+|---|--:|--:|--:|---|
+| Launch | 22.6; 25.4; 39.9 s | 2.1 s | 24 s | `show1`'s server, which is not mirrored and had lost 57 to 62% of its CPU time, was ready after 4.2 s |
+| Compile | 18.1; 27.7; 28.2 s | 11.5 s | 28 s | The same, 7.0 s |
+| Load | 4.8; 20.0; 21.6 s | 10.1 s | 21 s | The same, 5.4 s |
+| Publish | 37.3; 38.6; 38.9 s | 3.8 s | 52 s | `show0`'s first primary was in sync only after 39 s, when the workers had finished. So the 11 later servers restarted without load |
+
+Each stop took at most 1.2 s.
+
+### The targets for caches
+
+| Target | Reached | What stands in the way |
+|---|---|---|
+| Launch, compile and load 5 times as fast | At the median, 6.0, 5.0 and 4.3. **For the last worker, 3.7, 3.5 and 3.1** | Workstations that have lost over half of their CPUs, where the mounts take half of the rest. A load has 111 calls, and follows the slowest primary |
+| Within twice the limit of all links | At the 90%: launch 1.7 to 2.4, compile 1.8 to 1.9, load 1.9 to 4.1. **For the last, 2.7 to 4.7** | The same. A call also takes 2.45 packets where the limit counts 2, and the limit counts the primary's link |
+| 80% of linear, to 16 caches | Calls 91 to 99% and bytes 96 to 103%, from four caches of one CPU ([above](#capacity-against-the-number-of-caches)) | Not shown for faster caches: an earlier run stopped at 250,000 calls/s. Nor for one large file |
+| Four caches of one CPU, with real mounts: 3 times one server | Earlier, 3.4 times the bytes, and without FUSE 3.5 times the `stat` calls. On cold caches the read-only mix now gives 1.8 to 2.9 | One machine's mounts make fewer calls than one cache answers. Cold, the primary's one CPU is full |
+| The primary executes under 5% of the render mix | 1.3 to 2.0% | |
+| It validates 2,000,000 calls/s on 4 cores, on one file too | In batches of 128, 3.1 million earlier, and now 2.3 million opens of one file on two shared CPUs, in one run. In batches of 32, 1.8 and 2.1 million without holds, and 1.4 with 15% opens | Not measured on an idle machine for one file: a timeout ended that benchmark early. Small batches pay for each validation's system calls |
+| 2,000,000 calls/s with a p99 under 2 ms, and 100 GB/s, on 17 servers | By extrapolation only: 22 to 29 µs for each call is 3 to 4 cores of each cache, and 1,370 MiB/s for each CPU is 4.4 more, with links of 50 Gbit/s | The p99 is not measured: a bare round trip here takes 1.3 ms |
+| A failed cache fails no call, and adds at most 100 ms | On a simulated clock, 71 to 90 ms, and up to 141 ms for two at once. At full size no call failed in a kill or a restart | The timeouts grow with the round trips under congestion |
+| Mutations at most 10% slower | **Missed** beside 500,000 validated calls/s: 31 to 34% slower, in one run on two shared CPUs. Beside quiet caches, 0% there, and 29% in one short run on an idle machine | They share CPUs with the validations; 16,000 direct `stat` calls/s cost 13 to 20%. Without caches, an overload costs them 93% |
