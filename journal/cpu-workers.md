@@ -255,4 +255,15 @@ The single caller's loop under `nelfs run` stays slower than with [the channel](
 
 A read of 1 MiB through the mount: 1.12 ms (1.07–1.25) against 1.10 (1.00–1.20), so that loss is gone.
 
+A second series, with the later changes to the server, gave geometric means of 0.64 and 0.70, and 0.62 and 0.68 for the three jobs that read. The whole series took 0.63 of the CPU time.
+
+| ms | Mount: 06d6d31 | e229e8cb | `nelfs run`: 06d6d31 | e229e8cb |
+|---|--:|--:|--:|--:|
+| Build | 1,750 (1,580–1,830) | 1,070 (1,040–1,240) | 1,150 (999–1,250) | 766 (757–851) |
+| Import | 1,790 (1,510–1,860) | 1,110 (990–1,400) | 1,200 (1,090–1,280) | 848 (768–853) |
+| Render | 939 (899–1,190) | 580 (519–746) | 690 (585–796) | 457 (444–521) |
+| Git | 1,090 (989–1,130) | 704 (693–832) | 999 (837–1,040) | 697 (669–763) |
+| Copy | 932 (885–1,090) | 639 (609–747) | 893 (833–950) | 695 (649–697) |
+| Extract | 738 (731–804) | 485 (459–517) | 711 (679–759) | 490 (464–503) |
+
 The targets of 0.55 and 0.6 are still missed. Through the mount an upcall takes about 24 µs, and the profile above has no part of it that exceeds a third.

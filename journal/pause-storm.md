@@ -105,4 +105,6 @@ of mutations. Reads now pass waiting mutations, so the callers of a closed loop 
 
 The scenario with a restart was stopped unfinished in two runs, at limits of 55 and 95 s for the whole test, before any call was seen to fail. In the first, its last call had completed 13.9 s after the resume, against 6.6 s at 06d6d31.
 The generator takes 16 to 48 s to start its callers beside a server that answers them at once.
+On 17 vCPUs of a machine with other load, 91f15e17 passed all three scenarios at full size, in one run each. Latency was normal 5.8, 7.5 and 6.8 s after the resume with connections kept, reset and the server restarted. Of about
+300,000 calls in flight, 122,000 to 143,000 were mutations, and the slowest calls took 22 to 24 s.
 On four shared CPUs, the scenarios with a reset and a restart pass with 2,000 clients, and **fail with 4,000** (journal/bugs/loops-1.md).

@@ -59,8 +59,9 @@ The test binaries took 466 s, with a partly warm cache. Only they and `nelfs` pr
 | `.ci/run` on 32 CPUs, beside other test runs | 1,276 | 569 | 10,955 | Three from changes to the product. `TestThousandsOfBlockedThreadsFailNoCall`, at a CPU pressure of 78% |
 | The same, later. The step with `-io-uring` took 159 s of it, of which over 120 s waited for another run's job | 1,349 | 717 | 11,547 | `TestKilledClientLeaksNothing`, and a thread bound in both steps |
 | Two CPUs, without the race detector, in five parts and without the step with `-io-uring` | 1,264 | about 4,300 | | [ci-29](bugs/ci-29.md) |
+| `make test` on two CPUs in one run, beside other work on the rest | 1,620 | 4,775 | 3,848 | [ci-33](bugs/ci-33.md), a bug of the mount |
 
-All had a warm build cache for the dependencies. A simulation of the schedule with the second run's costs gives 531 s for a budget of 24 CPUs, and 464 s for 28. So `cpuShare` is the first thing to raise when the suite outgrows 12 minutes, at the price of more contention.
+All but the last had a warm build cache for the dependencies. A simulation of the schedule with the second run's costs gives 531 s for a budget of 24 CPUs, and 464 s for 28. So `cpuShare` is the first thing to raise when the suite outgrows 12 minutes, at the price of more contention.
 
 ## What failed
 

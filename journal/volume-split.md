@@ -105,6 +105,11 @@ It removed about as many lines from `coherence` and `recovery` as it added to `r
 
 depguard keeps the order. Seven forbidden imports, added for a trial, each gave an error.
 
+## Finding a package from the documents
+
+A model that had only the README and `docs/` was given five changes: to a catch-up, `getcwd`, the event loops' `readlink`, the writeback's retries and the snapshot schedule. It named the right package for each, the fourth by
+inference. It could not derive import paths from the table of packages, which now has them, and found four sentences unclear, which were rewritten.
+
 ## Method and mistakes
 
 A throwaway program moved declarations by their `go/types` objects. It exported what crossed a package boundary, and
