@@ -363,7 +363,10 @@ Each stop took at most 1.2 s.
 | 80% of linear, to 16 caches | Calls 91 to 99% and bytes 96 to 103%, from four caches of one CPU ([above](#capacity-against-the-number-of-caches)) | Not shown for faster caches: an earlier run stopped at 250,000 calls/s. Nor for one large file |
 | Four caches of one CPU, with real mounts: 3 times one server | Earlier, 3.4 times the bytes, and without FUSE 3.5 times the `stat` calls. On cold caches the read-only mix now gives 1.8 to 2.9 | One machine's mounts make fewer calls than one cache answers. Cold, the primary's one CPU is full |
 | The primary executes under 5% of the render mix | 1.3 to 2.0% | |
-| It validates 2,000,000 calls/s on 4 cores, on one file too | In batches of 128, 3.1 million earlier, and now 2.3 million opens of one file on two shared CPUs, in one run. In batches of 32, 1.8 and 2.1 million without holds, and 1.4 with 15% opens | Not measured on an idle machine for one file: a timeout ended that benchmark early. Small batches pay for each validation's system calls |
+| It validates 2,000,000 calls/s on 4 cores, on one file too | In batches of 128: 6.2 million without holds, and **3.6 million (3.6–3.7) opens of one file**, from 2.1 (1.9–2.2) at 5fbfe53d. In batches of 32: 2.0 and 1.5 million | Small batches pay for each validation's system calls. They grow by themselves when the primary is the limit |
 | 2,000,000 calls/s with a p99 under 2 ms, and 100 GB/s, on 17 servers | By extrapolation only: 22 to 29 µs for each call is 3 to 4 cores of each cache, and 1,370 MiB/s for each CPU is 4.4 more, with links of 50 Gbit/s | The p99 is not measured: a bare round trip here takes 1.3 ms |
 | A failed cache fails no call, and adds at most 100 ms | On a simulated clock, 71 to 90 ms, and up to 141 ms for two at once. At full size no call failed in a kill or a restart | The timeouts grow with the round trips under congestion |
-| Mutations at most 10% slower | **Missed** beside 500,000 validated calls/s: 31 to 34% slower, in one run on two shared CPUs. Beside quiet caches, 0% there, and 29% in one short run on an idle machine | They share CPUs with the validations; 16,000 direct `stat` calls/s cost 13 to 20%. Without caches, an overload costs them 93% |
+| Mutations at most 10% slower | **Missed.** Beside 500,000 validated calls/s, one caller is 35% slower (32–47), and 64 are 20% slower (−1 to 22). Beside quiet caches, 18% (12–23) and none | Any other requests cost much of that: 16,000 direct `stat` calls/s cost 14% and 15%. Why is not known, since the server had CPUs to spare. Without caches, an overload costs mutations 93% |
+
+The rows for validations and mutations are medians of three runs on an idle 32-vCPU EPYC guest, with their ranges: `go test ./test/scale -full -duration 1s`, with `-run TestValidationRate -server-cpus 4 -clients 2000`
+and `-run TestMutationRateWithCaches -server-cpus 8 -clients 1000`.
