@@ -136,7 +136,7 @@ func TestProfileGuide(t *testing.T) {
 	require.Len(t, commands, 2)
 	runShell(t, `printf 'all: \n\ttest ! -e absent; echo built\n' >"$1/Makefile"`, c.GetMountPath(0, 0))
 	runInVolume := func(index int) result {
-		return runCommand(t, newShell(t, `cd "$1"; "$2"/nelfs `+commands[index][1], c.GetMountPath(0, 0), c.GetDirectory()))
+		return runCommand(t, newShell(t, `unset MAKELEVEL MAKEFLAGS; cd "$1"; "$2"/nelfs `+commands[index][1], c.GetMountPath(0, 0), c.GetDirectory()))
 	}
 	actual := runInVolume(0)
 	require.True(t, actual.exitCode == 0 && strings.HasSuffix(actual.output, "built\n"))

@@ -260,16 +260,19 @@ func TestOtherLoopServesTheSocketsOfAStalledOne(t *testing.T) {
 		peersByPoller[socket.poller] = append(peersByPoller[socket.poller], peer)
 	}
 	// Either loop may take this byte. So one of the other sockets belongs to the stalled loop, and one to the running loop.
-	sendByte(t, peersByPoller[group.loops[0].poller][0], 1)
+	sendByte(t, peersByPoller[(*group.peers.Load())[0].poller][0], 1)
 	<-stalled
 	var clients errgroup.Group
-	var answeredCount atomic.Int32
 	for _, peers := range peersByPoller {
 		clients.Go(func() error {
 			err := exchangeByte(peers[1], 0)
-			for answeredCount.Add(1); err == nil && answeredCount.Load() < 2; { // a loop looks at the others after each batch
-				err = exchangeByte(peers[1], 0)
-			}
+			// A loop looks at the others after each batch, so the running one needs input until the cleanup closes the peer.
+			// Nothing waits for these exchanges: one on the stalled loop's socket may follow the last batch.
+			go func() {
+				for exchangeErr := err; exchangeErr == nil; {
+					exchangeErr = exchangeByte(peers[1], 0)
+				}
+			}()
 			return err
 		})
 	}
