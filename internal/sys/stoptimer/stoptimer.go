@@ -19,12 +19,17 @@ const (
 	// maxIdleStopTime applies after AllowIdling, from activeTickCount ticks after the last RecordActivity.
 	maxIdleStopTime = time.Second
 	activeTickCount = 4
+	// backupDelay applies while keepTimerPending waits for a CPU, and so has no timer. It exceeds that function's sleeps.
+	backupDelay = 3 * time.Second
 )
 
 var (
 	idleObserver atomic.Pointer[func(isIdle bool)] // nil before AllowIdling
 	activity     = make(chan struct{}, 1)
 )
+
+// backup is pending from before main. It expires only if keepTimerPending has not run for backupDelay.
+var backup = time.AfterFunc(backupDelay, func() {})
 
 func init() { go keepTimerPending() }
 
@@ -46,6 +51,7 @@ func RecordActivity() {
 func keepTimerPending() {
 	for {
 		for range activeTickCount {
+			backup.Reset(backupDelay)
 			time.Sleep(maxStopTime)
 		}
 		if observe := idleObserver.Load(); observe != nil {
@@ -57,6 +63,7 @@ func keepTimerPending() {
 func waitForActivity(observe func(isIdle bool)) {
 	defer observe(false)
 	for len(activity) == 0 {
+		backup.Reset(backupDelay)
 		observe(true)
 		select {
 		case <-activity:

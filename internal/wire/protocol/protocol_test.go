@@ -43,12 +43,13 @@ func fillValue(value reflect.Value, counter *uint64) {
 }
 
 func makeFullMessages() []codec.Message {
-	hello := new(Hello)
-	messages := []codec.Message{hello, new(Welcome), new(Request), new(Reply)}
+	hello, reply := new(Hello), new(Reply)
+	messages := []codec.Message{hello, new(Welcome), new(Request), reply}
 	for _, message := range messages {
 		fillValue(reflect.ValueOf(message).Elem(), new(uint64))
 	}
-	hello.AcceptNumber = 0 // it is not sent
+	hello.AcceptNumber = 0        // it is not sent
+	reply.Status = StatusDeclined // the highest; its upper bits are flags
 	return messages
 }
 

@@ -12,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -36,8 +35,10 @@ func connectTLS(t *testing.T) (near, far *Conn) {
 	config := certificates.Client().Transport.(*http.Transport).TLSClientConfig.Clone()
 	config.ServerName = "127.0.0.1"
 	client, server := tls.Client(WrapSocket(dialed), config), tls.Server(WrapSocket(accepted), certificates.TLS)
-	go func() { assert.NoError(t, server.Handshake()) }()
+	serverResult := make(chan error, 1)
+	go func() { serverResult <- server.Handshake() }()
 	require.NoError(t, client.Handshake())
+	require.NoError(t, <-serverResult)
 	near, far = NewConn(client), NewConn(server)
 	t.Cleanup(near.Close)
 	t.Cleanup(far.Close)
