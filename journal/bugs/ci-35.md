@@ -17,6 +17,7 @@ The timer was pending only while its goroutine slept. From each wake-up until th
 ## Fix
 
 A second timer of 3 s is pending from the package's initialization, and is reset before each sleep. A gap remains only if the goroutine gets no CPU for 3 s.
+At first a variable's initializer started it, which the simulation's patch did not remove, so it reordered the simulated goroutines.
 
 With 80 copies of the test's program on 30 CPUs, 8 of 226 runs stalled for over 12 s before. None of 232 did afterwards, and their longest stop took 2.7 s.
 

@@ -63,7 +63,7 @@ func unusedRand() uint64 {`},
 }
 
 // A goroutine outside the simulation would reorder those inside. Without garbage collection, nothing stops the world.
-var stopTimerPatch = injectedbug.Bug{Original: "go keepTimerPending()"}
+var stopTimerPatch = injectedbug.Bug{Original: "go keepTimerPending(time.AfterFunc(backupDelay, func() {}))"}
 
 // A run that reaches GOMEMLIMIT starts the collector, which reorders its goroutines. Some allocate 2 GiB.
 var deterministicEnvironment = []string{"GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=4GiB"}

@@ -28,10 +28,7 @@ var (
 	activity     = make(chan struct{}, 1)
 )
 
-// backup is pending from before main. It expires only if keepTimerPending has not run for backupDelay.
-var backup = time.AfterFunc(backupDelay, func() {})
-
-func init() { go keepTimerPending() }
+func init() { go keepTimerPending(time.AfterFunc(backupDelay, func() {})) }
 
 // AllowIdling saves the 20 wake-ups a second, which are half of an idle mount's CPU time. It is for a process
 // that calls RecordActivity while its threads frequently enter system calls that may block. One goroutine calls observe
@@ -48,19 +45,20 @@ func RecordActivity() {
 	}
 }
 
-func keepTimerPending() {
+// keepTimerPending takes a timer that is pending from before main, and expires only if this function has not run for backupDelay.
+func keepTimerPending(backup *time.Timer) {
 	for {
 		for range activeTickCount {
 			backup.Reset(backupDelay)
 			time.Sleep(maxStopTime)
 		}
 		if observe := idleObserver.Load(); observe != nil {
-			waitForActivity(*observe)
+			waitForActivity(backup, *observe)
 		}
 	}
 }
 
-func waitForActivity(observe func(isIdle bool)) {
+func waitForActivity(backup *time.Timer, observe func(isIdle bool)) {
 	defer observe(false)
 	for len(activity) == 0 {
 		backup.Reset(backupDelay)
