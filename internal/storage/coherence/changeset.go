@@ -47,7 +47,7 @@ func (s *ChangeSet) AddIntent(in *record.Intent, files []*tree.File, locks []key
 		if in.Offset+in.Length > in.PriorSize {
 			s.resize = s.manager.resizes.beginResize(in)
 		} else if s.call.Request.Flags&protocol.FlagPageCache == 0 { // a refresh can wait for a writeback
-			s.resize = s.manager.resizes.joinResize(in)
+			s.resize = s.manager.resizes.joinResize(in, s.call.Session.ID)
 		}
 	case protocol.OpSetAttributes:
 		if in.Change.Mask == protocol.ChangeSize && in.Change.Size != in.PriorSize {

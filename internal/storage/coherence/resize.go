@@ -2,10 +2,12 @@ package coherence
 
 import (
 	"slices"
+	"time"
 
 	"nelmark.example/nelfs/internal/state/recall"
 	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/storage/record"
+	"nelmark.example/nelfs/internal/sys/monotime"
 	"nelmark.example/nelfs/internal/sys/spin"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -26,6 +28,38 @@ type resizeTable [64]resizeShard
 type resizeShard struct {
 	mu    spin.Mutex // never held while blocking
 	files map[protocol.FileID]*resizeState
+	// finished has the latest writes that have extended the files which hash to each element.
+	finished [64]finishedExtension
+}
+
+// finishedExtension stands for writes that the server has answered. The writer's kernel gets their size only when they return,
+// which can wait for a page. Another client's overwrite of those bytes must therefore refresh it, for extensionReturnTime.
+type finishedExtension struct {
+	file      protocol.FileID
+	session   uint64 // zero for several
+	priorSize uint64
+	endTime   time.Duration
+}
+
+const extensionReturnTime = time.Second
+
+func (shard *resizeShard) getFinishedLocked(file protocol.FileID) *finishedExtension {
+	return &shard.finished[file.Inode/uint64(len(resizeTable{}))%uint64(len(shard.finished))]
+}
+
+func (e *finishedExtension) isRecent(file protocol.FileID) bool {
+	return e.file == file && monotime.Now()-e.endTime < extensionReturnTime
+}
+
+// recordFinishedLocked follows an extension by a write of session.
+func (r *resize) recordFinishedLocked(session uint64) {
+	finished, priorSize := r.shard.getFinishedLocked(r.file), r.priorSize
+	if finished.isRecent(r.file) {
+		if priorSize = min(priorSize, finished.priorSize); finished.session != session {
+			session = 0
+		}
+	}
+	*finished = finishedExtension{r.file, session, priorSize, monotime.Now()}
 }
 
 // resizeState is what the overlapping resizes of one file share. resizeShard.mu guards it.
@@ -62,6 +96,26 @@ func (t *resizeTable) lockShard(file protocol.FileID) *resizeShard {
 func (t *resizeTable) beginResize(in *record.Intent) *resize {
 	shard := t.lockShard(in.File)
 	defer shard.mu.Unlock()
+	return shard.addCallLocked(in)
+}
+
+// joinResize is beginResize for a change within the file, which a client that lacks
+// the size of a resize in progress, or of a finishedExtension, could miss. It returns nil if there is none.
+func (t *resizeTable) joinResize(in *record.Intent, session uint64) *resize {
+	shard := t.lockShard(in.File)
+	defer shard.mu.Unlock()
+	state, finished := shard.files[in.File], shard.getFinishedLocked(in.File)
+	overlapsFinished := finished.isRecent(in.File) && finished.session != session && in.Offset+in.Length > finished.priorSize
+	if !overlapsFinished && (state == nil || state.callCount == state.joinedCount) {
+		return nil
+	}
+	joined := shard.addCallLocked(in)
+	joined.hasJoined = true
+	joined.state.joinedCount++
+	return joined
+}
+
+func (shard *resizeShard) addCallLocked(in *record.Intent) *resize {
 	if shard.files == nil {
 		shard.files = map[protocol.FileID]*resizeState{}
 	}
@@ -70,25 +124,6 @@ func (t *resizeTable) beginResize(in *record.Intent) *resize {
 		state = new(resizeState)
 		shard.files[in.File] = state
 	}
-	return shard.addCallLocked(state, in)
-}
-
-// joinResize is beginResize for a change within the file, which a client that lacks
-// the size of a resize in progress could miss. It returns nil if there is none.
-func (t *resizeTable) joinResize(in *record.Intent) *resize {
-	shard := t.lockShard(in.File)
-	defer shard.mu.Unlock()
-	state := shard.files[in.File]
-	if state == nil || state.callCount == state.joinedCount {
-		return nil
-	}
-	joined := shard.addCallLocked(state, in)
-	joined.hasJoined = true
-	state.joinedCount++
-	return joined
-}
-
-func (shard *resizeShard) addCallLocked(state *resizeState, in *record.Intent) *resize {
 	if in.Op != protocol.OpWrite || in.PriorSize < state.size { // another process may have truncated it
 		state.size, state.epoch = 0, state.epoch+1
 	}
@@ -208,6 +243,11 @@ func (s *ChangeSet) EndResize() recall.Batch {
 	s.resize = nil
 	if r == nil {
 		return nil
+	}
+	if request := s.call.Request; request.Op == protocol.OpWrite && !r.hasJoined && request.Flags&protocol.FlagPageCache == 0 {
+		r.shard.mu.Lock()
+		r.recordFinishedLocked(s.call.Session.ID)
+		r.shard.mu.Unlock()
 	}
 	if mustRefreshWriters := r.leave(); !mustRefreshWriters {
 		return nil

@@ -2,6 +2,8 @@ package coherence
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -21,4 +23,25 @@ func TestRefreshHasNoSizeBelowThatOfAWriteWhichReliesOnIt(t *testing.T) {
 	require.Zero(t, table.findSize(file))
 	later.publishSize(2)
 	require.EqualValues(t, 2, table.findSize(file))
+}
+
+func TestOverwriteOfAnotherSessionsFinishedAppendJoinsIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const appender, overwriter = 1, 3
+		var table resizeTable
+		file := protocol.FileID{Inode: 1}
+		makeOverwrite := func(offset uint64) *record.Intent {
+			return &record.Intent{Op: protocol.OpWrite, File: file, PriorSize: 20, Offset: offset, Length: 10}
+		}
+		appended := table.beginResize(&record.Intent{Op: protocol.OpWrite, File: file, PriorSize: 10})
+		appended.recordFinishedLocked(appender)
+		appended.leave()
+		require.Nil(t, table.joinResize(makeOverwrite(10), appender))
+		require.Nil(t, table.joinResize(makeOverwrite(0), overwriter))
+		joined := table.joinResize(makeOverwrite(10), overwriter)
+		require.NotNil(t, joined)
+		joined.leave()
+		time.Sleep(extensionReturnTime)
+		require.Nil(t, table.joinResize(makeOverwrite(10), overwriter))
+	})
 }
