@@ -1,6 +1,8 @@
 package server
 
 import (
+	"time"
+
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/storage/volume"
@@ -90,6 +92,7 @@ func (c *connection) dispatchControl(call *volume.Call) {
 	case protocol.OpGoodbye:
 		_ = c.volume.EndSession(c.link.Session) // an error has stopped the volume
 		defer c.cancel()
+		defer c.stream.WaitUntilWritten(time.Second)
 	default:
 		call.Reply.Errno = unix.ENOSYS
 	}

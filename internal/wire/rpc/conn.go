@@ -10,6 +10,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"time"
 
 	"nelmark.example/nelfs/internal/sys/prefetch"
 	"nelmark.example/nelfs/internal/wire/codec"
@@ -252,6 +253,16 @@ func (c *Conn) write(writer io.Writer, frames []byte, payloads []payload) (err e
 func (c *Conn) Send(message codec.Message) {
 	c.Enqueue(message)
 	c.Flush()
+}
+
+// WaitUntilWritten follows a Flush and precedes a Close, which would discard the frames that were left to a write in progress.
+func (c *Conn) WaitUntilWritten(timeout time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for start := time.Now(); (c.isWriting || c.output != nil) && !c.isClosed && time.Since(start) < timeout; c.mu.Lock() {
+		c.mu.Unlock()
+		time.Sleep(time.Millisecond)
+	}
 }
 
 // WaitForSpace blocks while the peer is far behind in reading.
