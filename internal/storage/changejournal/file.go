@@ -111,12 +111,19 @@ type journalFile struct {
 	size      int // zero if the next write must replace the file
 	header    fileHeader
 	writeTime time.Time
+	// changeTime is that of the last write which stored more than watchedUntil. No ctime of a stored change is later.
+	changeTime protocol.Timestamp
 }
 
 // write stores header and segments, whose size is liveSize. The file has the first savedCount of them.
 func (f *journalFile) write(header *fileHeader, segments []segment, savedCount, liveSize int) error {
 	isUnchanged := savedCount == len(segments) && header.isWatching == f.header.isWatching && header.repairMark == f.header.repairMark && slices.Equal(header.periods, f.header.periods)
-	if f.size > 0 && isUnchanged && (header.watchedUntil == f.header.watchedUntil || header.isWatching && time.Since(f.writeTime) < idleWriteInterval) {
+	if !isUnchanged {
+		f.changeTime = makeTimestamp(time.Now())
+	}
+	// watchedUntil is from a coarse clock, so it can precede the ctimes of the changes in its own frame.
+	isIdle := header.isWatching && f.header.watchedUntil.Compare(f.changeTime) > 0 && time.Since(f.writeTime) < idleWriteInterval
+	if f.size > 0 && isUnchanged && (header.watchedUntil == f.header.watchedUntil || isIdle) {
 		return nil
 	}
 	path, flags := f.path, os.O_APPEND

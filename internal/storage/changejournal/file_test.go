@@ -3,7 +3,11 @@ package changejournal
 import (
 	"bytes"
 	"encoding/hex"
+	"os"
+	"path/filepath"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -56,6 +60,34 @@ func TestAnyDamagedByteIsDetected(t *testing.T) {
 		require.Error(t, err, "offset %d", offset)
 		require.Empty(t, stored.periods)
 	}
+}
+
+// Otherwise a crash within idleWriteInterval makes the catch-up compare the whole of the last changed file.
+func TestIdleFileStoresATimeAfterItsLastChange(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		file, segments := journalFile{path: filepath.Join(t.TempDir(), "journal")}, []segment{{data: []byte("change")}}
+		writeAndReadBack := func(savedCount int) protocol.Timestamp {
+			const coarseClockLag = 4 * time.Millisecond
+			header := fileHeader{watchedUntil: makeTimestamp(time.Now().Add(-coarseClockLag)), isWatching: true}
+			require.NoError(t, file.write(&header, segments, savedCount, 0))
+			data, err := os.ReadFile(file.path)
+			require.NoError(t, err)
+			stored, _, err := decodeFrames(data)
+			require.NoError(t, err)
+			return stored.watchedUntil
+		}
+		changeTime := makeTimestamp(time.Now())
+		require.Negative(t, writeAndReadBack(0).Compare(changeTime))
+		time.Sleep(time.Millisecond)
+		require.Negative(t, writeAndReadBack(1).Compare(changeTime))
+		time.Sleep(5 * time.Second)
+		storedTime := writeAndReadBack(1)
+		require.Positive(t, storedTime.Compare(changeTime))
+		time.Sleep(5 * time.Second)
+		require.Equal(t, storedTime, writeAndReadBack(1), "an idle file was written within idleWriteInterval")
+		time.Sleep(idleWriteInterval)
+		require.Positive(t, writeAndReadBack(1).Compare(storedTime))
+	})
 }
 
 func TestCommonPointNeedsOverlappingBaselinesOfOneCatchUp(t *testing.T) {
