@@ -117,6 +117,19 @@ func TestDelayedHelloOfPredecessorKeepsSuccessor(t *testing.T) {
 	})
 }
 
+func TestGoodbyeIsAnsweredDuringAnotherWrite(t *testing.T) {
+	runWithServer(t, func(t *testing.T, s *Server) {
+		c := connectClient(t, s)
+		c.Send(&protocol.Request{Op: protocol.OpWaitLock, Tag: 1, Deadline: math.MaxInt64})
+		synctest.Wait() // the pipe has no buffer, so the write of that reply blocks
+		c.Send(&protocol.Request{Op: protocol.OpGoodbye, Tag: 2})
+		synctest.Wait()
+		require.EqualValues(t, 1, c.readReply().Tag)
+		require.EqualValues(t, 2, c.readReply().Tag)
+		require.ErrorIs(t, c.Read(new(protocol.Reply)), io.EOF)
+	})
+}
+
 func TestInvalidRequestsAreRefused(t *testing.T) {
 	runWithServer(t, func(t *testing.T, s *Server) {
 		c, file := connectClient(t, s), protocol.Location{Path: "file"}

@@ -4,7 +4,7 @@ State: fixed
 
 ## Found by
 
-`TestHostCannotUseAnotherHostsSession`, once in `.ci/run`. It was not reproduced, so the cause is from reading.
+`TestHostCannotUseAnotherHostsSession`, once in `.ci/run`.
 
 ## Symptom
 
@@ -20,4 +20,4 @@ The handler first waits up to a second for that write.
 
 ## Test
 
-The same, which meets the race rarely.
+`TestGoodbyeIsAnsweredDuringAnotherWrite` in `internal/server` blocks the earlier write, and fails without the fix.

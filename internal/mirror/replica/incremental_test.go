@@ -273,6 +273,9 @@ func (p *journaledPair) startAppends() *workload {
 
 // saveJournals stores that both trees were watched until after their latest ctimes.
 func (p *journaledPair) saveJournals() {
+	if p.standby != nil {
+		require.NoError(p.t, p.standby.Settle()) // it applies a change after acknowledging it
+	}
 	var coarse unix.Timespec
 	for now := time.Now(); coarse.Nano() <= now.UnixNano(); time.Sleep(time.Millisecond) {
 		require.NoError(p.t, unix.ClockGettime(unix.CLOCK_REALTIME_COARSE, &coarse))
@@ -287,6 +290,8 @@ func TestCatchUpReadsOnlyWhatHasChanged(t *testing.T) {
 		for name, runAbsence := range absences {
 			// The calls end before each fault. A crash between a write and the journal's next save may cost a comparison of that file.
 			load := &restartableLoad{begin: func() *workload {
+				// So may a write during the survey that follows a start, since its ctime can hide another process's change.
+				require.NoError(t, p.volume.GetJournal().Survey(t.Context()))
 				w := p.startAppends()
 				for w.callCount.Load() == 0 {
 					time.Sleep(time.Millisecond)
