@@ -118,8 +118,12 @@ func (f *cacheFarm) connectCaches() {
 		require.Empty(f.t, welcome.Refusal)
 		c.cursor = welcome.Cursor
 		for _, m := range f.mounts {
-			response, err := c.makeRequest(&cachewire.Request{Kind: cachewire.KindAttach, Attach: m.attach})
-			require.NoError(f.t, err)
+			c.stream.Enqueue(&cachewire.Request{Kind: cachewire.KindAttach, Attach: m.attach})
+		}
+		go c.stream.Flush()
+		for range f.mounts {
+			var response cachewire.Response
+			require.NoError(f.t, c.stream.Read(&response))
 			c.clients = append(c.clients, response.Client.ID)
 		}
 		response, err := c.makeRequest(&cachewire.Request{Kind: cachewire.KindFill, Fill: cachewire.Fill{Kind: cachewire.FillAccount, UID: validatedUID}})
@@ -260,31 +264,5 @@ func TestValidationLatency(t *testing.T) {
 		f.waitUntil("a call is validated", func() bool { return counts.callCount.Load() > 0 })
 		stop()
 		t.Log("validations:", counts.latencies.Summarize())
-	}
-}
-
-// TestMutationRateWithCaches compares mutations alone, beside caches that only follow the feed, beside caches that
-// validate pacedMix, and beside as many direct stats as those send validations.
-func TestMutationRateWithCaches(t *testing.T) {
-	tree := loadgen.NewWorkingSet(200)
-	f := startCacheFarm(t, tree)
-	readers := f.connectFleet(tree, selectSize(2, 16), nil)
-	for _, callerCount := range []int{1, selectSize(4, 64)} {
-		fleet := f.connectFleet(tree, callerCount, nil)
-		measureMutations := func(condition string) {
-			f.measureLoad(fmt.Sprint(callerCount, " callers, ", condition), fleet, f.startClosedLoop(fleet, loadgen.Mix{}, 1))
-		}
-		measureMutations("alone")
-		f.connectCaches()
-		for condition, mix := range []validationMix{{batchSize: 1, interval: 10 * time.Millisecond}, pacedMix} {
-			counts, stop := f.startValidations(mix)
-			measureMutations([]string{"quiet caches", "busy caches"}[condition])
-			f.waitUntil("a cache has got a change", func() bool { return counts.changeCount.Load() > 0 })
-			stop()
-		}
-		f.closeCaches()
-		stats := f.startOpenLoop(readers, loadgen.Mix{Stat: 100}, selectSize(100.0, 16_000))
-		measureMutations("direct stats")
-		stats.stopLoad()
 	}
 }

@@ -1,11 +1,7 @@
 package testcluster
 
 import (
-	"context"
-	"io"
-	"net/http"
 	"regexp"
-	"strconv"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -55,24 +51,7 @@ func (c *Cluster) RequireHitRate(minRate float64) {
 
 // readCacheCounters returns nothing for a server that is dead or paused.
 func readCacheCounters(server localcluster.Node) map[string]float64 {
-	ctx, cancel := context.WithTimeout(context.Background(), 3*time.Second)
-	defer cancel()
-	request, _ := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+server.GetMetricsAddress()+"/metrics", nil) // The URL is valid.
-	response, err := (&http.Transport{DisableKeepAlives: true, DisableCompression: true}).RoundTrip(request)
-	if err != nil {
-		return nil
-	}
-	defer response.Body.Close()
-	page, err := io.ReadAll(response.Body)
-	if err != nil {
-		return nil
-	}
-	sums := map[string]float64{}
-	for _, match := range cacheCounterPattern.FindAllSubmatch(page, -1) {
-		value, _ := strconv.ParseFloat(string(match[2]), 64) // Prometheus wrote it.
-		sums[string(match[1])] += value
-	}
-	return sums
+	return readMetricSums(server, cacheCounterPattern)
 }
 
 // ReadHitCount returns the calls that a running server's cache has answered itself.
