@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/sys/monotime"
 	"nelmark.example/nelfs/internal/sys/spin"
 )
 
@@ -31,7 +32,7 @@ type Job interface{ Run() }
 type Processor interface {
 	// ProcessBatch handles a result of poller.Poll, which is empty only while it retains sockets. It must not wait for a disk, a peer, or a lock
 	// whose holder may wait for those. job, unless it is nil, runs outside the loop, at once.
-	// With expectsInput the loop polls for up to SpinTimeout, if a CPU is free for that.
+	// With expectsInput the loop polls for SpinTimeout, if a CPU is free for that. Other batches in that time do not end it.
 	ProcessBatch(poller *Poller, sockets []*Socket) (job Job, expectsInput bool)
 	Close()
 }
@@ -50,9 +51,9 @@ type loop struct {
 	standbyFile    *os.File
 	standby        syscall.RawConn
 	arm, disarm    func(uintptr)
-	expectsInput   bool
-	batch          []*Socket   // from isBatchReady
-	checkForEvents func() bool // isBatchReady, allocated once
+	pollDeadline   time.Duration // by monotime.Now; the loop polls instead of sleeping until then
+	batch          []*Socket     // from isBatchReady
+	checkForEvents func() bool   // isBatchReady, allocated once
 }
 
 func startLoop(group *Group) (*loop, error) {
@@ -104,19 +105,21 @@ func (l *loop) runStandby() {
 // run is called by the goroutine that has the loop. It returns once another has it, or none ever will.
 func (l *loop) run() {
 	for !l.isStopped.Load() || l.poller.hasClaims() && !l.group.isClosed.Load() { // those may be on another loop's sockets
-		if !l.expectsInput || l.poller.hasClaims() || !spin.Until(SpinTimeout, l.checkForEvents) {
+		if pollTime := l.pollDeadline - monotime.Now(); pollTime <= 0 || l.poller.hasClaims() || !spin.Until(pollTime, l.checkForEvents) {
 			l.takeBatch(-1)
 		}
-		if l.expectsInput = false; len(l.batch) == 0 && !l.poller.hasClaims() {
+		if len(l.batch) == 0 && !l.poller.hasClaims() {
 			continue
 		}
-		var job Job
-		job, l.expectsInput = l.processor.ProcessBatch(l.poller, l.batch)
+		job, expectsInput := l.processor.ProcessBatch(l.poller, l.batch)
+		l.extendPolling(expectsInput) // for a successor too
 		switch l.poller.releaseBatch(); {
 		case job == nil:
 		case l.poller.hasClaims(): // no event would wake a successor for those
 			go job.Run()
-		case !l.runWhileVacant(job):
+		case l.runWhileVacant(job):
+			l.extendPolling(expectsInput)
+		default:
 			return
 		}
 	}
@@ -124,6 +127,12 @@ func (l *loop) run() {
 	_ = l.standbyFile.Close()
 	l.poller.Close()
 	l.group.running.Done()
+}
+
+func (l *loop) extendPolling(expectsInput bool) {
+	if expectsInput {
+		l.pollDeadline = monotime.Now() + SpinTimeout
+	}
 }
 
 func (l *loop) isBatchReady() bool {
