@@ -155,7 +155,8 @@ func runOutage(t *testing.T, outage outage) {
 	recording := workload.StartRecording(t, getMountPaths(cluster, 2), 1)
 
 	endOutage := outage.begin(t, cluster)
-	runProbes(t, waves, outage.allowsReads, cluster.GetMountPath(0, 1))
+	// A cache has the server validate its replies, so it can answer a mount that is cut off from only the server.
+	runProbes(t, waves, outage.allowsReads || outage.isPartition && cluster.UsesCaches(), cluster.GetMountPath(0, 1))
 	if !outage.isPartition {
 		endOutage()
 		waitForMount(t, observedDirectory)

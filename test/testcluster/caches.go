@@ -13,6 +13,9 @@ const allCachesVariable = "NELFS_TEST_ALL_CACHES"
 // cacheEnvironment makes each volume hot, and has mounts send each call at random to a cache or the primary.
 var cacheEnvironment = []string{"NELFS_TEST_CACHES=hot", "NELFS_CACHE_ROUTING=random"}
 
+// UsesCaches reports whether the cluster has Options.UsesCaches, which allCachesVariable can set too.
+func (c *Cluster) UsesCaches() bool { return c.usesCaches }
+
 // enableCaches returns the nodes' further environment.
 func (o Options) enableCaches(settings *localcluster.Settings) []string {
 	if !o.UsesCaches && (os.Getenv(allCachesVariable) == "" || o.Caches != "") {

@@ -74,6 +74,7 @@ type Cluster struct {
 	launcher     *launcher
 	proxies      map[proxyKey]*Proxy
 	allowsRelays bool
+	usesCaches   bool
 }
 
 // Start returns once every mount works.
@@ -91,7 +92,7 @@ func Start(t testing.TB, options Options) *Cluster {
 	require.NoError(t, err)
 	directory, err = filepath.EvalSymlinks(directory)
 	require.NoError(t, err)
-	c := &Cluster{t: t, allowsRelays: options.Relays, local: &localcluster.Cluster{Directory: directory, Settings: settings}}
+	c := &Cluster{t: t, allowsRelays: options.Relays, usesCaches: environment != nil, local: &localcluster.Cluster{Directory: directory, Settings: settings}}
 	c.proxies, c.local.Settings.Proxies = map[proxyKey]*Proxy{}, map[string]map[string]string{}
 	if options.Proxy {
 		c.startProxies(c.local.ListClients(), 0)
