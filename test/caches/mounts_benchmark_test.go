@@ -20,6 +20,7 @@ import (
 
 	"nelmark.example/nelfs/internal/state/identity"
 	"nelmark.example/nelfs/internal/wire/protocol"
+	"nelmark.example/nelfs/test/libc"
 )
 
 var (
@@ -70,14 +71,14 @@ type caller struct {
 
 func (c *caller) statFile(index int) error {
 	var status unix.Stat_t
-	if err := unix.Stat(c.mountPath+"/"+getSmallPath(index), &status); err != nil || status.Size != smallFileSize {
+	if err := libc.Fstatat(unix.AT_FDCWD, c.mountPath+"/"+getSmallPath(index), &status, 0); err != nil || status.Size != smallFileSize {
 		return fmt.Errorf("stat of file %d gave size %d and error %w", index, status.Size, err)
 	}
 	return nil
 }
 
 func (c *caller) readFile(name string, index, size int, offset int64) error {
-	fd, err := unix.Open(c.mountPath+"/"+name, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	fd, err := libc.Openat(unix.AT_FDCWD, c.mountPath+"/"+name, unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return err
 	}
@@ -97,7 +98,7 @@ var workloads = map[string]func(*caller) error{
 		case choice < 5:
 			return c.statFile(index)
 		case choice < 8:
-			if _, err := unix.Open(c.mountPath+"/"+getSmallPath(index)+".h", unix.O_RDONLY|unix.O_CLOEXEC, 0); !errors.Is(err, unix.ENOENT) {
+			if _, err := libc.Openat(unix.AT_FDCWD, c.mountPath+"/"+getSmallPath(index)+".h", unix.O_RDONLY|unix.O_CLOEXEC, 0); !errors.Is(err, unix.ENOENT) {
 				return fmt.Errorf("the open of an absent name gave %w", err)
 			}
 			return nil
@@ -140,7 +141,8 @@ func (c *pinnedCluster) startCallers(b *testing.B, runOperation func(*caller) er
 	}
 }
 
-// BenchmarkMounts makes system calls on real mounts, each of which has one CPU.
+// BenchmarkMounts makes system calls on real mounts, each of which has one CPU. To call through the library,
+// pass `-tags libc -exec "nelfs run --"`.
 func BenchmarkMounts(b *testing.B) {
 	// A thread that waits in a system call keeps its P for a while.
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(*mountCount**threadCount + 8))

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -30,6 +31,8 @@ var (
 	profiledNode    = flag.String("pprof", "", "a server and the loopback address of its profiles, as in server0=127.0.0.1:6060")
 	warmUpDuration  = flag.Duration("warm-up", 10*time.Second, "before the first measurement of each cluster, which fills the caches")
 )
+
+var primaryCallPattern = regexp.MustCompile(`(?m)^nelfs_server_(call_duration_seconds_count|cached_calls_total)\{.*volume="vol0"\} (\S+)$`)
 
 func readCPUTime(b *testing.B, pid int) time.Duration {
 	var now unix.Timespec
@@ -121,16 +124,21 @@ func (c *pinnedCluster) readCPUTimes(b *testing.B) map[string]time.Duration {
 	return times
 }
 
-// measureLoad reports the rate and the costs of a load that is running.
-func (c *pinnedCluster) measureLoad(b *testing.B, countOperations func() int64) {
+// measureLoad reports the rate and the costs of a load that is running, and returns the interval that it has measured.
+func (c *pinnedCluster) measureLoad(b *testing.B, countOperations func() int64) (start, end time.Time) {
 	time.Sleep(max(*phaseDuration, c.warmUpDuration))
 	c.warmUpDuration = 0
+	startCalls := c.ReadMetricSums(0, primaryCallPattern)
 	start, startCount, startTimes := time.Now(), countOperations(), c.readCPUTimes(b)
 	time.Sleep(*phaseDuration)
-	count := float64(countOperations() - startCount)
-	b.ReportMetric(count/time.Since(start).Seconds(), "op/s")
+	end, count := time.Now(), float64(countOperations()-startCount)
+	b.ReportMetric(count/end.Sub(start).Seconds(), "op/s")
 	for kind, endTime := range c.readCPUTimes(b) {
 		b.ReportMetric(float64((endTime-startTimes[kind]).Microseconds())/count, kind+"-µs/op")
 	}
+	calls := c.ReadMetricSums(0, primaryCallPattern)
+	executedCount := calls["call_duration_seconds_count"] - startCalls["call_duration_seconds_count"]
+	b.ReportMetric(100*executedCount/(executedCount+calls["cached_calls_total"]-startCalls["cached_calls_total"]), "primary-%")
 	b.ReportMetric(0, "ns/op")
+	return start, end
 }

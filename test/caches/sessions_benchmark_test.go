@@ -25,6 +25,7 @@ import (
 var (
 	sessionCount = flag.Int("sessions", 500, "sessions of BenchmarkSessions")
 	callDepth    = flag.Int("depth", 2, "calls in flight for each session")
+	callRates    = flag.String("rates", "0", "operations/s of open loops, whose latency counts from each scheduled start; 0 is the closed loop")
 	mixNames     = flag.String("mixes", "stat,readonly,render,bulk", "those of loadgen.Mixes, or bulk for reads of 1 MiB")
 )
 
@@ -95,23 +96,37 @@ func BenchmarkSessions(b *testing.B) {
 			} else {
 				require.Contains(b, loadgen.Mixes, name, "-mixes")
 			}
-			b.Run(name, func(b *testing.B) {
-				fleet, err := loadgen.NewFleet(tree, active)
-				require.NoError(b, err)
-				ctx, cancel := context.WithCancel(b.Context())
-				timeline, result := loadgen.NewTimeline(100*time.Millisecond), make(chan error, 1)
-				reportProbe := c.startOwnVolumeProbe(b)
-				go func() { result <- fleet.RunClosedLoop(ctx, mix, *callDepth, timeline) }()
-				c.measureLoad(b, func() int64 {
-					completedCount, _ := fleet.GetCounts()
-					return int64(completedCount)
-				})
-				end := time.Now()
-				reportProbe()
-				cancel()
-				require.NoError(b, <-result)
-				b.ReportMetric(float64(timeline.Summarize(end.Add(-*phaseDuration), end).P99.Microseconds())/1000, "p99-ms")
-			})
+			for field := range strings.SplitSeq(*callRates, ",") {
+				rate, err := strconv.ParseFloat(field, 64)
+				require.NoError(b, err, "-rates")
+				b.Run(fmt.Sprint(name, "/rate=", field), func(b *testing.B) { c.measureSessions(b, tree, active, mix, rate) })
+			}
 		}
 	})
+}
+
+// measureSessions runs an open loop of rate operations a second, or a closed loop if rate is zero.
+func (c *pinnedCluster) measureSessions(b *testing.B, tree *loadgen.Tree, sessions []loadgen.Session, mix loadgen.Mix, rate float64) {
+	fleet, err := loadgen.NewFleet(tree, sessions)
+	require.NoError(b, err)
+	ctx, cancel := context.WithCancel(b.Context())
+	timeline, result := loadgen.NewTimeline(100*time.Millisecond), make(chan error, 1)
+	reportProbe := c.startOwnVolumeProbe(b)
+	go func() {
+		if rate == 0 {
+			result <- fleet.RunClosedLoop(ctx, mix, *callDepth, timeline)
+		} else {
+			result <- fleet.RunOpenLoop(ctx, mix, rate, timeline)
+		}
+	}()
+	start, end := c.measureLoad(b, func() int64 {
+		completedCount, _ := fleet.GetCounts()
+		return int64(completedCount)
+	})
+	reportProbe()
+	cancel()
+	require.NoError(b, <-result)
+	summary := timeline.Summarize(start, end)
+	b.ReportMetric(float64(summary.P50.Microseconds())/1000, "p50-ms")
+	b.ReportMetric(float64(summary.P99.Microseconds())/1000, "p99-ms")
 }

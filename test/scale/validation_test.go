@@ -147,6 +147,7 @@ const validatedUID = 65534
 // validationMix describes the calls of each cache.
 type validationMix struct {
 	batchSize, openPercent, fileCount int
+	inFlightCount                     int           // validations of each cache; zero selects one
 	interval                          time.Duration // the least time from one validation to the next
 }
 
@@ -156,41 +157,66 @@ type validationCounts struct {
 	latencies              histogram.Histogram
 }
 
-// runCache keeps one validation in flight until ctx ends.
-func (f *cacheFarm) runCache(ctx context.Context, c *simulatedCache, mix validationMix, counts *validationCounts) error {
-	checks, mountIndexes := make([]cachewire.Check, mix.batchSize), make([]int, mix.batchSize)
-	for next := time.Now(); ctx.Err() == nil; time.Sleep(time.Until(next)) {
-		next = next.Add(mix.interval)
-		for index := range checks {
-			c.lastTag++
-			mountIndexes[index] = rand.N(len(c.clients))
-			checks[index] = cachewire.Check{Client: c.clients[mountIndexes[index]], Slot: c.slot, Tag: c.lastTag, UID: validatedUID, AccountVersion: f.accountVersion}
-			if rand.N(100) < mix.openPercent {
-				checks[index].Holds, checks[index].File = protocol.HoldReference|protocol.HoldRead, protocol.FileID{Inode: 1<<40 + uint64(rand.N(mix.fileCount))}
-			}
+// sentValidation awaits its response.
+type sentValidation struct {
+	start        time.Time
+	checks       []cachewire.Check
+	mountIndexes []int
+}
+
+func (f *cacheFarm) sendValidation(c *simulatedCache, mix validationMix, sent *sentValidation) {
+	sent.checks, sent.mountIndexes = sent.checks[:0], sent.mountIndexes[:0]
+	for range mix.batchSize {
+		c.lastTag++
+		mountIndex := rand.N(len(c.clients))
+		check := cachewire.Check{Client: c.clients[mountIndex], Slot: c.slot, Tag: c.lastTag, UID: validatedUID, AccountVersion: f.accountVersion}
+		if rand.N(100) < mix.openPercent {
+			check.Holds, check.File = protocol.HoldReference|protocol.HoldRead, protocol.FileID{Inode: 1<<40 + uint64(rand.N(mix.fileCount))}
 		}
-		start := time.Now()
-		response, err := c.makeRequest(&cachewire.Request{Kind: cachewire.KindValidate, Validation: cachewire.Validation{Cursor: c.cursor, Checks: checks}})
-		if err != nil {
-			return err
-		}
-		counts.latencies.Record(time.Since(start))
-		result := &response.Validation
-		c.cursor = result.Cursor
-		for index, checked := range result.Results {
-			if checked.Verdict != cachewire.VerdictValid && len(result.Changes) < cachewire.MaxChangeCount {
-				return fmt.Errorf("a check has the verdict %d", checked.Verdict)
-			}
-			if m := f.mounts[mountIndexes[index]]; checks[index].Holds != 0 {
-				m.mu.Lock()
-				m.openCounts[checks[index].File]++
-				m.mu.Unlock()
-			}
-		}
-		counts.callCount.Add(int64(len(checks)))
-		counts.changeCount.Add(int64(len(result.Changes)))
+		sent.checks, sent.mountIndexes = append(sent.checks, check), append(sent.mountIndexes, mountIndex)
 	}
+	sent.start = time.Now()
+	c.stream.Send(&cachewire.Request{Kind: cachewire.KindValidate, Validation: cachewire.Validation{Cursor: c.cursor, Checks: sent.checks}})
+}
+
+// receiveValidation reads the response to sent, which is the oldest validation in flight.
+func (f *cacheFarm) receiveValidation(c *simulatedCache, sent *sentValidation, counts *validationCounts) error {
+	var response cachewire.Response
+	if err := c.stream.Read(&response); err != nil {
+		return err
+	}
+	counts.latencies.Record(time.Since(sent.start))
+	result := &response.Validation
+	c.cursor = result.Cursor
+	for index, checked := range result.Results {
+		if checked.Verdict != cachewire.VerdictValid && len(result.Changes) < cachewire.MaxChangeCount {
+			return fmt.Errorf("a check has the verdict %d", checked.Verdict)
+		}
+		if m := f.mounts[sent.mountIndexes[index]]; sent.checks[index].Holds != 0 {
+			m.mu.Lock()
+			m.openCounts[sent.checks[index].File]++
+			m.mu.Unlock()
+		}
+	}
+	counts.callCount.Add(int64(len(result.Results)))
+	counts.changeCount.Add(int64(len(result.Changes)))
 	return nil
+}
+
+// runCache sends validations until ctx ends, and returns once all have been answered.
+func (f *cacheFarm) runCache(ctx context.Context, c *simulatedCache, mix validationMix, counts *validationCounts) (err error) {
+	ring, sentCount, receivedCount := make([]sentValidation, max(mix.inFlightCount, 1)), 0, 0
+	for next := time.Now(); err == nil && (ctx.Err() == nil || receivedCount < sentCount); {
+		if ctx.Err() == nil && sentCount-receivedCount < len(ring) {
+			time.Sleep(time.Until(next))
+			f.sendValidation(c, mix, &ring[sentCount%len(ring)])
+			next, sentCount = next.Add(mix.interval), sentCount+1
+		} else if receivedCount < sentCount {
+			err = f.receiveValidation(c, &ring[receivedCount%len(ring)], counts)
+			receivedCount++
+		}
+	}
+	return err
 }
 
 // startValidations runs the caches, and the mounts' releases, until stop.
@@ -226,13 +252,14 @@ func (f *cacheFarm) startValidations(mix validationMix) (counts *validationCount
 }
 
 // TestValidationRate measures how many calls of caches one primary validates, with the releases of their holds.
+// With one validation of each cache in flight, the round trip limits the rate. A real cache has up to four.
 func TestValidationRate(t *testing.T) {
 	f, duration := startCacheFarm(t), selectSize(100*time.Millisecond, *fullSizeDuration)
 	f.connectCaches()
 	defer f.closeCaches()
-	for _, batchSize := range []int{32, 128} {
+	for _, batch := range []validationMix{{batchSize: 32, inFlightCount: 1}, {batchSize: 32, inFlightCount: 4}, {batchSize: 128, inFlightCount: 1}} {
 		for _, mix := range []validationMix{{}, {openPercent: 15, fileCount: 10_000}, {openPercent: 15, fileCount: 1}, {openPercent: 100, fileCount: 1}} {
-			mix.batchSize = batchSize
+			mix.batchSize, mix.inFlightCount = batch.batchSize, batch.inFlightCount
 			counts, stop := f.startValidations(mix)
 			time.Sleep(duration / 4)
 			start, cpuTime, initialCount := time.Now(), f.readCPUTime(f.GetPID(serverNode)), counts.callCount.Load()
@@ -241,7 +268,7 @@ func TestValidationRate(t *testing.T) {
 			elapsed, callCount := time.Since(start), counts.callCount.Load()-initialCount
 			cpuTime = f.readCPUTime(f.GetPID(serverNode)) - cpuTime
 			stop()
-			t.Logf("batches of %d, %d%% opens of %d files: %.0f calls/s on %.1f CPUs; %v for each call; p99 %v", batchSize, mix.openPercent, mix.fileCount,
+			t.Logf("%d batches of %d, %d%% opens of %d files: %.0f calls/s on %.1f CPUs; %v for each call; p99 %v", mix.inFlightCount, mix.batchSize, mix.openPercent, mix.fileCount,
 				float64(callCount)/elapsed.Seconds(), cpuTime.Seconds()/elapsed.Seconds(), histogram.Round(cpuTime/time.Duration(callCount)), histogram.Round(counts.latencies.Summarize().P99))
 		}
 	}
