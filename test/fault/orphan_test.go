@@ -203,6 +203,12 @@ func TestKilledClientLeaksNothing(t *testing.T) {
 			return target == "/proc/loadavg" // internal/sys/spin opens it at its first use
 		}))
 	}
+	if cluster.UsesCaches() { // the cache keeps the links that its first call opens
+		workload.WaitUntil(t, reapTimeout, "the cache answers", func() bool {
+			workload.MustGet(os.Stat(cluster.GetMountPath(0, 0)))
+			return cluster.ReadHitCount(1) > 0
+		})
+	}
 	initialDescriptorCount := countDescriptors()
 	for restart := range restartCount {
 		directory := fmt.Sprint(cluster.GetMountPath(0, 0), "/", restart)
