@@ -130,6 +130,58 @@ func TestPausesLeaveTheTimeoutShort(t *testing.T) {
 	})
 }
 
+// congestedRoundTrip is that of a farm's launch.
+const congestedRoundTrip = 16 * roundTrip
+
+// startCongestedMount returns a mount whose timeouts are 400 ms or more, after one burst of late replies, and the owners of chunks.
+func (f *fixture) startCongestedMount() (_ *mount, owners []string) {
+	m := f.startAttachedMount()
+	owners = findOwners(m, 200)
+	f.change(func(s *server) { s.linkDelay = 300 * roundTrip })
+	m.callAndRelease(newFirstRead())
+	time.Sleep(100 * roundTrip)
+	f.change(func(s *server) { s.linkDelay = congestedRoundTrip - roundTrip })
+	for index := range 40 { // they restore each link's estimate of the round trip
+		var results []<-chan callResult
+		for range 20 {
+			results = append(results, m.startCall(newRead(index)))
+		}
+		for _, done := range results {
+			<-done
+		}
+	}
+	return m, owners
+}
+
+func TestPausedCacheDelaysCallsBrieflyUnderCongestion(t *testing.T) {
+	runTest(t, 2, func(t *testing.T, f *fixture) {
+		m, owners := f.startCongestedMount()
+		f.pause(30*time.Second, owners[0])
+		request := newFirstRead()
+		request.Length = 128 << 10
+		serverName, latency := m.measureCall(request)
+		require.NotEqual(t, owners[0], serverName)
+		require.LessOrEqual(t, latency, congestedRoundTrip+maxFailoverTime)
+		for range 50 {
+			_, latency := m.measureCall(newLookup())
+			require.Equal(t, congestedRoundTrip, latency, "the cache is not avoided")
+		}
+		f.requireNoHolds()
+	})
+}
+
+func TestLargeReadWaitsForTheTimeoutUnderCongestion(t *testing.T) {
+	runTest(t, 2, func(t *testing.T, f *fixture) {
+		m, owners := f.startCongestedMount()
+		f.takeReceived()
+		f.pause(150*time.Millisecond, owners[0])
+		request := newFirstRead()
+		request.Length = 512 << 10
+		m.callAndRelease(request)
+		require.Equal(t, map[string]int{owners[0]: 1}, f.takeCallCounts())
+	})
+}
+
 func TestPausedPrimaryLeavesCallsWithTheCaches(t *testing.T) {
 	runTest(t, 3, func(t *testing.T, f *fixture) {
 		m := f.startAttachedMount()

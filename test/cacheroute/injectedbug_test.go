@@ -60,7 +60,7 @@ var injectedBugs = map[string]struct{ test, original, replacement string }{
 		"TestVolumesShareOneLinkWhichClosesWhenIdle", "\t\trouter.Close()\n", "\t\t_ = router\n",
 	},
 	"hedges have no bound": {
-		"TestHedgesAreBounded", "r.hedgeCredit -= hedgeCost", "",
+		"TestHedgesAreBounded", "r.hedgeCredit -= cost", "",
 	},
 	"a silent cache gets new calls": {
 		"TestFailedCacheDelaysCallsBriefly", "} else if a.isAttached && !call.hasAttemptLocked(a) {", "}\nif a.isAttached && !call.hasAttemptLocked(a) {",
@@ -99,7 +99,7 @@ var injectedBugs = map[string]struct{ test, original, replacement string }{
 		"TestTwoOfManyFailedCachesDelayCallsBriefly", "\t\tl.confirmFailuresLocked(e, now)\n", "",
 	},
 	"a call that meets two failed caches waits": {
-		"TestTwoOfManyFailedCachesDelayCallsBriefly", "e.call != nil && e.call.addHedgeLocked(now)", "e.call != nil",
+		"TestTwoOfManyFailedCachesDelayCallsBriefly", "e.call != nil && e.call.addHedgeLocked(hedgeCost, now)", "e.call != nil",
 	},
 	"a pause lengthens the timeout": {
 		"TestPausesLeaveTheTimeoutShort", "roundTrip = min(roundTrip, e.maxSample)", "",
@@ -108,7 +108,16 @@ var injectedBugs = map[string]struct{ test, original, replacement string }{
 		"TestSuddenCongestionSendsNothingToThePrimary", "return max(timeout, secondTimeout)", "return timeout",
 	},
 	"the timeout ignores congestion": {
-		"TestSuddenCongestionSendsNothingToThePrimary", "2*l.roundTrip.mean, 2*l.pool.linkDelay.get(now))", "0)",
+		"TestSuddenCongestionSendsNothingToThePrimary", "l.getOverdueTimeLocked(), 2*l.pool.linkDelay.get(now))", "minTimeout, 0)",
+	},
+	"calls wait for the timeout of a congested link": {
+		"TestPausedCacheDelaysCallsBrieflyUnderCongestion", "\t\tl.hedgeCallsLocked(now)\n", "",
+	},
+	"a link with an overdue heartbeat gets new calls": {
+		"TestPausedCacheDelaysCallsBrieflyUnderCongestion", "state.isOverdue = true", "",
+	},
+	"the hedge of a large read costs as much as any": {
+		"TestLargeReadWaitsForTheTimeoutUnderCongestion", "hedgeCost*getCallCost(&e.call.request)", "hedgeCost",
 	},
 	"caches have no read window": {
 		"TestCongestedCachesShrinkTheReadWindow", "\t\tc.NoteReply(&pending.request, reply, pending.earlierReceivedSize, delay, time.Now())\n", "",

@@ -19,9 +19,18 @@ const (
 	minHedgeDelay, maxHedgeDelay = 2 * time.Millisecond, minTimeout
 	// maxSleepTime bounds how late a caller notices a reply from another server than its first.
 	maxSleepTime = minTimeout
-	// hedgeCost calls earn one hedge, and at most maxHedgeBurst are saved.
+	// hedgeCost calls earn one hedge of their size, and at most maxHedgeBurst of the smallest are saved.
 	hedgeCost, maxHedgeBurst = 20, 10
+	// Each readSizePerCost bytes of a read count as one more call.
+	readSizePerCost = 32 << 10
 )
+
+func getCallCost(request *protocol.Request) float64 {
+	if request.Op != protocol.OpRead {
+		return 1
+	}
+	return 1 + float64(request.Length)/readSizePerCost
+}
 
 // Call is a request that is with one or more caches.
 type Call struct {
@@ -53,8 +62,8 @@ func (r *Router) Start(request *protocol.Request) *Call {
 		return nil
 	}
 	call.firstLink, call.isInline = l, l.unansweredSize <= rpc.MaxInlineSize
-	r.hedgeCredit = min(r.hedgeCredit+1, maxHedgeBurst*hedgeCost)
-	// A slow read is not hedged: that would double the bytes, and make a second cache fetch its chunk.
+	r.hedgeCredit = min(r.hedgeCredit+getCallCost(request), maxHedgeBurst*hedgeCost)
+	// A slow read is not hedged while its cache answers: that would double the bytes, and make a second cache fetch its chunk.
 	if delay := max(minHedgeDelay, l.roundTrip.getUpperBound()); request.Op != protocol.OpRead && delay <= maxHedgeDelay && r.hedgeCredit >= hedgeCost {
 		call.hedgeAt = now.Add(delay)
 	}
@@ -95,18 +104,18 @@ func (c *Call) hedgeLocked(now time.Time) time.Duration {
 		return c.hedgeAt.Sub(now)
 	}
 	c.hedgeAt = time.Time{}
-	c.addHedgeLocked(now)
+	c.addHedgeLocked(hedgeCost, now)
 	return idleTimeout
 }
 
-func (c *Call) addHedgeLocked(now time.Time) (isAdded bool) {
+func (c *Call) addHedgeLocked(cost float64, now time.Time) (isAdded bool) {
 	r := c.router
-	if r.hedgeCredit < hedgeCost {
+	if r.hedgeCredit < cost {
 		return false
 	}
 	l := c.addAttemptLocked(now)
 	if l != nil {
-		r.hedgeCredit -= hedgeCost
+		r.hedgeCredit -= cost
 		r.counters.HedgeCount.Add(1)
 		go l.stream.Flush()
 	}

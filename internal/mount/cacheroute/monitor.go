@@ -10,6 +10,7 @@ import (
 // A slow call says nothing about its cache, which may be waiting for the primary, for a disk, or for a congested
 // link. Moving such calls would multiply the load that delays them. So a link with a slow call sends a heartbeat,
 // which the cache answers by itself, and gives its calls up only if not one byte arrives for a timeout after that.
+// That timeout follows the longest recent delay of any link. Hedges are bounded, so they need not wait for it.
 
 const (
 	// A dead cache adds minHeartbeatDelay and minTimeout to a call, on an idle network.
@@ -43,14 +44,20 @@ type monitorState struct {
 	sampledAt  time.Time // of link.traffic
 	heartbeat  *exchange // nil unless one is unanswered
 	answeredAt time.Time // of the latest heartbeat
+	// isOverdue: the heartbeat is unanswered after getOverdueTimeLocked. Until a frame arrives, the link's calls
+	// are hedged, and it gets new ones only as the owner of their chunk.
+	isOverdue bool
 	// isSilent: the link has timed out, and gets no calls until a frame arrives. The unanswered heartbeat is the probe.
 	isSilent bool
 	silentAt time.Time // when isSilent was set
 }
 
+// getOverdueTimeLocked returns how long a working cache is rarely silent after a heartbeat.
+func (l *link) getOverdueTimeLocked() time.Duration { return max(minTimeout, 2*l.roundTrip.mean) }
+
 // getTimeoutLocked returns how long a working cache may be silent after a heartbeat.
 func (l *link) getTimeoutLocked(now time.Time) time.Duration {
-	return min(max(minTimeout, 2*l.roundTrip.mean, 2*l.pool.linkDelay.get(now)), maxTimeout)
+	return min(max(l.getOverdueTimeLocked(), 2*l.pool.linkDelay.get(now)), maxTimeout)
 }
 
 // extendTimeoutLocked returns the time after which the link's calls are given up, if it alone would take timeout.
@@ -85,7 +92,7 @@ func (l *link) scheduleCheckLocked(delay time.Duration, now time.Time) {
 }
 
 func (l *link) noteFrameLocked(now time.Time) {
-	l.monitor.lastHeard, l.monitor.isSilent = now, false
+	l.monitor.lastHeard, l.monitor.isOverdue, l.monitor.isSilent = now, false, false
 }
 
 func (l *link) check() {
@@ -154,6 +161,11 @@ func (l *link) checkSilenceLocked(now time.Time) time.Duration {
 		return 0
 	}
 	if timeout := l.getTimeoutLocked(now); !state.isSilent && silence < timeout {
+		if overdueTime := min(l.getOverdueTimeLocked(), timeout); silence < overdueTime {
+			return overdueTime - silence
+		}
+		state.isOverdue = true
+		l.hedgeCallsLocked(now)
 		return timeout - silence
 	} else if timeout = l.extendTimeoutLocked(timeout, now); !state.isSilent && silence < timeout {
 		l.seekConfirmationLocked(now)
@@ -173,10 +185,19 @@ func (l *link) noteTimeoutLocked(now time.Time) {
 	l.pool.lastTimeout.link, l.pool.lastTimeout.time = l, now
 }
 
+// hedgeCallsLocked hedges each call that only this link has, while the credit lasts.
+func (l *link) hedgeCallsLocked(now time.Time) {
+	for _, e := range l.exchanges {
+		if e.call != nil && len(e.call.attempts) == 1 {
+			e.call.addHedgeLocked(hedgeCost*getCallCost(&e.call.request), now)
+		}
+	}
+}
+
 // seekConfirmationLocked hedges one call of a link that would be given up if another had not been just before.
 func (l *link) seekConfirmationLocked(now time.Time) {
 	for _, e := range l.exchanges {
-		if e.call != nil && e.call.addHedgeLocked(now) {
+		if e.call != nil && e.call.addHedgeLocked(hedgeCost, now) {
 			return
 		}
 	}

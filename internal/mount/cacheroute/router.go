@@ -45,7 +45,7 @@ type Router struct {
 
 	popularFiles     map[protocol.FileID]bool
 	run              callRun
-	hedgeCredit      int
+	hedgeCredit      float64
 	slots            slotTable
 	probes           probeHistory
 	promptCallSentAt time.Time // of the latest call that a cache has answered promptly

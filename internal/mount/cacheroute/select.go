@@ -24,8 +24,8 @@ const (
 	slowRoundTrip                   = 4 * time.Millisecond
 	// maxRoundTripRatio bounds the ratio of two caches' round trips, so that the slower one still gets samples.
 	maxRoundTripRatio = 3
-	// The fastest cache gets runs of maxRunCost calls. Each readSizePerCost bytes count as one more, so large reads use several links.
-	maxRunCost, readSizePerCost = 24, 32 << 10
+	// The fastest cache gets runs of maxRunCost, by getCallCost. So large reads use several links.
+	maxRunCost = 24
 )
 
 // hashName and mixBits must be the same in all releases, or their mounts would disagree on the owners of chunks.
@@ -138,6 +138,9 @@ type callRun struct {
 // selectOwnLocked takes candidates in turn, with runs in inverse proportion to the cubes of their round trips, which evens
 // those out. With the round trips themselves, a mount would wait as long for its slow cache as for its fast one.
 func (r *Router) selectOwnLocked(call *Call, candidates []*attachment) *attachment {
+	if slices.ContainsFunc(candidates, func(a *attachment) bool { return !a.link.monitor.isOverdue }) {
+		candidates = slices.DeleteFunc(candidates, func(a *attachment) bool { return a.link.monitor.isOverdue })
+	}
 	getTime := func(a *attachment) float64 { return float64(a.link.roundTrip.mean + 1) }
 	fastest := slices.MinFunc(candidates, func(a, b *attachment) int { return cmp.Compare(getTime(a), getTime(b)) })
 	if len(candidates) == 1 || call.attemptCount > 0 {
@@ -148,9 +151,7 @@ func (r *Router) selectOwnLocked(call *Call, candidates []*attachment) *attachme
 	if weight := 1 / (ratio * ratio * ratio); index < 0 || r.run.cost >= maxRunCost*weight {
 		r.run = callRun{cache: candidates[(index+1)%len(candidates)]}
 	}
-	if r.run.cost++; call.request.Op == protocol.OpRead {
-		r.run.cost += float64(call.request.Length) / readSizePerCost
-	}
+	r.run.cost += getCallCost(&call.request)
 	return r.run.cache
 }
 
