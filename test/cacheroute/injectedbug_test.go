@@ -56,6 +56,12 @@ var injectedBugs = map[string]struct{ test, original, replacement string }{
 	"cancellations wait after a recall": {
 		"TestHoldsOfAnUnlinkedFileAreReturnedPromptly", "if t.hasQueuedReleases() {\n\t\tt.raiseUrgency", "if len(t.releases) > 0 {\n\t\tt.raiseUrgency",
 	},
+	"the last close of an unlinked file is released lazily": {
+		"TestHoldsOfAnUnlinkedFileAreReturnedPromptly", "(t.orphans[file] || time.Since", "(time.Since",
+	},
+	"each mount keeps all data in its own caches": {
+		"TestMountsAgreeOnTheOwnersOfChunks", "request.Op == protocol.OpRead && !r.popularFiles[request.Target.Base.ID]", "false",
+	},
 	"an ended main connection stays attached": {
 		"TestVolumesShareOneLinkWhichClosesWhenIdle", "\t\trouter.Close()\n", "\t\t_ = router\n",
 	},

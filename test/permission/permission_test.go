@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -18,6 +19,7 @@ import (
 	"nelmark.example/nelfs/internal/wire/protocol"
 	"nelmark.example/nelfs/test/dirpair"
 	"nelmark.example/nelfs/test/testcluster"
+	"nelmark.example/nelfs/test/workload"
 )
 
 var (
@@ -74,7 +76,22 @@ func TestEveryOneOf65536GroupsCounts(t *testing.T) {
 
 func TestVerdictsAreNotSharedBetweenCallers(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, testcluster.Options{}, member, outsider)
+	startFixture(t, testcluster.Options{}, member, outsider).checkVerdicts(t)
+}
+
+// A cache forwards each denial, and two of the three callers get only those.
+func TestVerdictsAreNotSharedThroughCaches(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, testcluster.Options{UsesCaches: true}, member, outsider)
+	f.RequireHitRate(0.1)
+	workload.WaitUntil(t, time.Minute, "the cache answers", func() bool {
+		workload.MustGet(os.Stat(f.GetMountPath(1, 0)))
+		return f.ReadHitCount(1) > 0
+	})
+	f.checkVerdicts(t)
+}
+
+func (f fixture) checkVerdicts(t *testing.T) {
 	f.createFile(t, "private/", 0o070, 0, renderGID)
 	inside, file := f.createFile(t, "private/file", 0o666, 0, 0), f.createFile(t, "file", 0o060, 0, renderGID)
 	require.NoError(t, unix.Mkfifo(f.getPath(0, "fifo"), 0o060))

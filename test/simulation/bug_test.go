@@ -94,7 +94,7 @@ func TestInjectedBugsApply(t *testing.T) {
 	for _, bug := range injectedBugs {
 		t.Run(bug.name, injectedbug.Bug{Original: bug.original, Replacement: bug.replacement}.RequireApplicable)
 	}
-	for _, bug := range slices.Concat(readPathBugs, cacheServerBugs) {
+	for _, bug := range slices.Concat(readPathBugs, cacheServerBugs, []readPathBug{expiredAccountBug}) {
 		t.Run(bug.name, bug.getBug().RequireApplicable)
 	}
 	for _, bug := range feedBugs {

@@ -43,14 +43,25 @@ var cacheServerBugs = []readPathBug{
 		"if result.PageVersion = f.inode.Value.PageVersion; uint64(len(result.Data)) != f.length {"},
 	{"data outlasts its page version", "NextCallSees", "pageVersion^file.Generation, offset)", "file.Generation, offset)"},
 	{"a followed symlink keeps its hold", "FollowedSymlink", "call.Account.UndoGrant(earlier.GrantedFile, earlier.Granted)", ""},
+	{"entries never expire", "OnlyAbsentNamesOutlast", "if entry == nil || now >= entry.expiry {", "if entry == nil {"},
+	{"a contended key is filled after each change", "ContendedKeyIsForwarded", "&& !v.server.options.RefillsContendedKeys {", "&& false {"},
+	{"a listing outlasts the move of its directory", "NextCallSees/parent_in_a_listing", "v.makeKey(directory.serialNumber, ", "v.makeKey(directory.ID.Inode, "},
 	{"each first read is forwarded", "OnlyOneLargeRead", "existing := v.herds[file]; existing != nil {", "existing := v.herds[file]; false {"},
 	{"each call has a fill of its own", "ShareOneFill", "v.fills[started.fillKey] = started", ""},
+}
+
+// expiredAccountBug is a readPathBug with which a test of package identity must fail.
+var expiredAccountBug = readPathBug{
+	"an account passes validations after its lease", "AccountVersionEndsWithTheLease", "entry != nil && !entry.needsRenewal(now) {\n\t\treturn entry.account\n", "entry != nil {\n\t\treturn entry.account\n",
 }
 
 func TestInjectedCacheServerBugsAreDetected(t *testing.T) {
 	bugs := cacheServerBugs[:1]
 	if *injectAllBugs {
 		bugs = cacheServerBugs
+		t.Run(expiredAccountBug.name, func(t *testing.T) {
+			expiredAccountBug.getBug().RequireFailure(t, "../../internal/state/identity", "-run", expiredAccountBug.test)
+		})
 	}
 	for _, bug := range bugs {
 		t.Run(bug.name, func(t *testing.T) {

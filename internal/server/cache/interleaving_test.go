@@ -52,6 +52,7 @@ var scenarios = []scenario{
 	{"followed symlink", lookUpThroughSymlink, runMutation(makePathRequest(protocol.OpUnlink, "show/current"))},
 	{"target of a symlink", lookUpThroughSymlink, runMutation(makeRename("show/shot", "show/moved"))},
 	{"listing", func(m *testMount) protocol.Request { return m.makeRead("show/shot", 0, 4096) }, runMutation(makeMkdir("show/shot/new"))},
+	{"parent in a listing", func(m *testMount) protocol.Request { return m.makeRead("show/shot", 0, 4096) }, runMutation(makeRename("show/shot", "moved"))},
 	{"data", func(m *testMount) protocol.Request { return m.makeRead(filePath, 0, 16) }, func(m *testMount) { m.overwriteFile([]byte("changed")) }},
 	{"foreign creation", lookUp("show/shot/new"), func(m *testMount) {
 		require.NoError(m.t, exec.Command("mkdir", filepath.Join(m.export, "show/shot/new")).Run())
