@@ -12,6 +12,7 @@ import (
 	"nelmark.example/nelfs/internal/mount/secondary"
 	"nelmark.example/nelfs/internal/mount/transfer"
 	"nelmark.example/nelfs/internal/sys/signalchan"
+	"nelmark.example/nelfs/internal/sys/spin"
 	"nelmark.example/nelfs/internal/wire/metrics"
 	"nelmark.example/nelfs/internal/wire/protocol"
 	"nelmark.example/nelfs/internal/wire/rpc"
@@ -81,6 +82,7 @@ func (c *Client) Call(request *protocol.Request) (*protocol.Reply, error) {
 
 // call is Call for the writes of writer, which may be nil.
 func (c *Client) call(request *protocol.Request, writer *Writer) (reply *protocol.Reply, err error) {
+	spin.RestorePolicy()
 	start := metrics.ReadClock()
 	defer func() { c.recordCall(request, reply, err, start) }()
 	if request.Op == protocol.OpWrite && len(request.Data) > protocol.MaxDataSize {

@@ -107,6 +107,7 @@ func (w *cpuWorker) run() {
 
 func (w *cpuWorker) waitForAssignment() {
 	for state := w.State.Load(); state != annotation.WorkerAssigned; state = w.State.Load() {
+		spin.RestorePolicy()
 		w.ring.Clear()
 		if w.State.CompareAndSwap(state, annotation.WorkerSleeping) {
 			blocking.Poll(unix.PollFd{Fd: int32(w.ring.Descriptor), Events: unix.POLLIN}, -1)

@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/annotation"
-	"nelmark.example/nelfs/internal/sys/blocking"
 	"nelmark.example/nelfs/internal/sys/monotime"
 	"nelmark.example/nelfs/internal/sys/spin"
 )
@@ -197,8 +196,9 @@ func (d *dispatcher) removeConnection(index int, c *Connection) {
 
 // supervise sleeps in a system call, since each expiry of a Go timer wakes several threads.
 func (d *dispatcher) supervise() {
+	var threads []*spin.PinnedThread
 	for isNeeded := true; isNeeded; {
-		blocking.Poll(unix.PollFd{Fd: -1}, superviseInterval)
+		spin.SleepAndRestorePolicies(superviseInterval, threads)
 		hasConnection := false
 		for index := range d.connections {
 			if c := d.connections[index].Load(); c != nil {
@@ -207,7 +207,11 @@ func (d *dispatcher) supervise() {
 			}
 		}
 		d.handleOverdueRequests()
-		d.visitWorkers(func(_ *cpuWorker, thread *spin.PinnedThread) { thread.RescueIfStalled() })
+		threads = threads[:0]
+		d.visitWorkers(func(_ *cpuWorker, thread *spin.PinnedThread) {
+			thread.RescueIfStalled()
+			threads = append(threads, thread)
+		})
 		isNeeded = hasConnection || !d.tryEndSupervision()
 	}
 }

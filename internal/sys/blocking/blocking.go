@@ -69,6 +69,9 @@ func (r *sleepRate) countSleep(now time.Duration) (isFrequent bool) {
 	return index < r.frequentUntilIndex.Load()
 }
 
+// CountSleep precedes a sleep of at most a few milliseconds that keeps its P and does not use Syscall6.
+func CountSleep() { sleeps.countSleep(monotime.Now()) }
+
 // Syscall6 is syscall.Syscall6 for a call that usually sleeps.
 //
 //go:uintptrescapes

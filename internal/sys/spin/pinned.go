@@ -12,6 +12,8 @@ import (
 
 	"github.com/petermattis/goid"
 	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/sys/blocking"
 )
 
 // maxYieldCount bounds the yields after a write. The scheduler may pick the writer again before the thread that it has woken.
@@ -20,8 +22,10 @@ const maxYieldCount = 8
 // PinnedThread works for threads that sleep on its CPU meanwhile.
 //
 // The scheduler would wake such a thread on another, idle CPU, unless all threads on this one have
-// the policy SCHED_IDLE. Any other thread can starve one with that policy. So a PinnedThread has it only
-// inside what Go regards as one system call, and only while a supervisor calls RescueIfStalled.
+// the policy SCHED_IDLE. Any other thread can starve one with that policy, and a stop of the world would wait for it.
+//
+// Invariants: a PinnedThread has that policy only while a supervisor calls RescueIfStalled. It runs Go code
+// with it only while that supervisor is in SleepAndRestorePolicies, whose end no stop of the world can delay.
 type PinnedThread struct {
 	id           int
 	isSupervised *atomic.Bool
@@ -29,6 +33,9 @@ type PinnedThread struct {
 	// sequence is odd while the thread may have the idle policy. observedSequence belongs to the supervisor.
 	sequence         atomic.Uint64
 	observedSequence uint64
+	// The thread and the supervisor use these without a P, where the race detector allows no atomic operation.
+	// Each writes its own first, and then reads the other's. A missed write can only delay the thread.
+	hasKeptIdlePolicy, mayKeepIdlePolicy bool
 }
 
 var (
@@ -67,19 +74,44 @@ func PinThread(cpu int, isSupervised *atomic.Bool) (*PinnedThread, error) {
 	return t, nil
 }
 
+// findPinnedThread returns nil unless the calling goroutine has called PinThread.
+func findPinnedThread() *PinnedThread {
+	if threads := pinnedThreads.Load(); threads != nil {
+		return (*threads)[goid.Get()]
+	}
+	return nil
+}
+
 // ownsCPU reports whether the calling goroutine is a PinnedThread whose CPU no other thread needs.
 func ownsCPU() bool {
-	threads := pinnedThreads.Load()
-	if threads == nil {
-		return false
-	}
-	t := (*threads)[goid.Get()]
+	t := findPinnedThread()
 	return t != nil && !t.isShared
+}
+
+// RestorePolicy precedes a wait. The scheduler would take the CPU of a thread with the idle policy for a free one.
+func RestorePolicy() {
+	if t := findPinnedThread(); t != nil {
+		t.restorePolicy(0)
+	}
+}
+
+// restorePolicy takes zero for the calling thread, or else t.id.
+//
+//go:nosplit
+//go:norace
+func (t *PinnedThread) restorePolicy(threadID int) {
+	if t.hasKeptIdlePolicy {
+		t.hasKeptIdlePolicy = false
+		setPolicy(threadID, unix.SCHED_NORMAL)
+	}
 }
 
 // SetShared records whether another thread needs the CPU. If so, t sleeps whenever it waits, and has the
 // process's raised priority. Otherwise it polls, and has the original one.
 func (t *PinnedThread) SetShared(isShared bool) {
+	if isShared {
+		t.restorePolicy(0)
+	}
 	if isShared != t.isShared && usesPriority.Load() {
 		_ = setThreadPriority(0, isShared) // EnablePriority has shown that it works
 	}
@@ -87,7 +119,8 @@ func (t *PinnedThread) SetShared(isShared bool) {
 }
 
 // WriteAndYield writes message, which wakes a thread. Unless the CPU is shared, it stores yieldingState in
-// state, and lets that thread run in its place until state changes or the CPU has no other use.
+// state, and lets that thread run in its place until state changes or the CPU has no other use. After a change it
+// may return with the idle policy, since the two changes of policy cost as much as the rest of an upcall's system calls.
 func (t *PinnedThread) WriteAndYield(descriptor int, message []byte, state *atomic.Uint32, yieldingState uint32) error {
 	if !t.isShared && canUseIdlePolicy() {
 		t.sequence.Add(1)
@@ -108,14 +141,40 @@ func (t *PinnedThread) WriteAndYield(descriptor int, message []byte, state *atom
 //go:norace
 func (t *PinnedThread) writeWithIdlePolicy(descriptor int, message []byte, state *uint32, yieldingState uint32) unix.Errno {
 	entersyscall()
-	setPolicy(0, unix.SCHED_IDLE)
+	if !t.hasKeptIdlePolicy {
+		setPolicy(0, unix.SCHED_IDLE)
+	}
+	t.hasKeptIdlePolicy = false
 	_, _, errno := syscall.RawSyscall6(unix.SYS_WRITE, uintptr(descriptor), uintptr(unsafe.Pointer(unsafe.SliceData(message))), uintptr(len(message)), 0, 0, 0)
 	for count := 0; count < maxYieldCount && *state == yieldingState; count++ {
 		_, _, _ = syscall.RawSyscall6(unix.SYS_SCHED_YIELD, 0, 0, 0, 0, 0, 0)
 	}
-	setPolicy(0, unix.SCHED_NORMAL)
+	if t.hasKeptIdlePolicy = true; !t.mayKeepIdlePolicy || *state == yieldingState {
+		t.restorePolicy(0)
+	}
 	exitsyscall()
 	return errno
+}
+
+// SleepAndRestorePolicies is the supervisor's sleep. Meanwhile threads may keep the idle policy after WriteAndYield.
+func SleepAndRestorePolicies(duration time.Duration, threads []*PinnedThread) {
+	blocking.CountSleep()
+	sleepAndRestorePolicies(new(unix.NsecToTimespec(int64(duration))), threads)
+}
+
+//go:nosplit
+//go:norace
+func sleepAndRestorePolicies(duration *unix.Timespec, threads []*PinnedThread) {
+	entersyscall()
+	for _, t := range threads {
+		t.mayKeepIdlePolicy = true
+	}
+	_, _, _ = syscall.RawSyscall6(unix.SYS_PPOLL, 0, 0, uintptr(unsafe.Pointer(duration)), 0, 0, 0)
+	for _, t := range threads {
+		t.mayKeepIdlePolicy = false
+		t.restorePolicy(t.id)
+	}
+	exitsyscall()
 }
 
 // MayBeIdle reports whether t may have the idle policy.
