@@ -13,7 +13,8 @@ import (
 
 // threadState is what one upcall leaves for the later upcalls of its thread. The thread's lock guards it.
 type threadState struct {
-	walk pathwalk.ThreadState
+	walk   pathwalk.ThreadState
+	lookup activeUpcall // see beginLookup
 
 	// The rest ends with the system call: see upcall.SyncState.
 	dentries   dentry.CallState
@@ -36,7 +37,17 @@ type activeUpcall struct {
 // beginUpcall locks the thread of header until the end of the result.
 func (fs *fileSystem) beginUpcall(header *fuse.InHeader) *activeUpcall {
 	thread, state := fs.threads.Acquire(header.Pid)
-	u := &activeUpcall{fs: fs, threadState: state}
+	return fs.bindUpcall(new(activeUpcall), header, thread, state)
+}
+
+// beginLookup is beginUpcall without an allocation. The result is invalid after its end.
+func (fs *fileSystem) beginLookup(header *fuse.InHeader) *activeUpcall {
+	thread, state := fs.threads.Acquire(header.Pid)
+	return fs.bindUpcall(&state.lookup, header, thread, state)
+}
+
+func (fs *fileSystem) bindUpcall(u *activeUpcall, header *fuse.InHeader, thread *upcall.Thread, state *threadState) *activeUpcall {
+	*u = activeUpcall{fs: fs, threadState: state}
 	u.request.Begin(header, thread, fs.server, fs.logger, u)
 	u.Upcall = fs.walker.Bind(&u.request, &state.walk)
 	u.dentries = fs.dentries.Bind(&u.Upcall, &state.dentries)
@@ -72,6 +83,7 @@ func (u *activeUpcall) MustSurvivePathChange() bool {
 // releaseThreadState releases the holds and the memory of state, and reports whether a result may depend on the rest.
 func (fs *fileSystem) releaseThreadState(state *threadState) (isNeeded bool) {
 	state.splitRead.discard()
+	state.lookup = activeUpcall{}
 	return fs.walker.ReleaseState(&state.walk) || state.splitWrite.IsPending()
 }
 

@@ -11,7 +11,7 @@ import (
 )
 
 func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
-	u := fs.beginUpcall(header)
+	u := fs.beginLookup(header)
 	defer u.End()
 	defer u.dentries.EndLookup()
 	status := u.lookUp(inode.EntryName{Parent: u.Node, Name: name}, out)

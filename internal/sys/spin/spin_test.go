@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+	"unsafe"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -159,4 +160,41 @@ func TestMutexExcludesAndWakesItsSleepers(t *testing.T) {
 	}
 	group.Wait()
 	assert.Equal(t, 2*maxSleeperCount*1000, total)
+}
+
+func TestIdlePolicyIsKeptOnlyDuringTheSupervisorsSleep(t *testing.T) {
+	require.True(t, canUseIdlePolicy(), "the test needs CAP_SYS_NICE and the default scheduling policy")
+	var isSupervised atomic.Bool
+	isSupervised.Store(true)
+	thread, err := PinThread(findUsableCPU(), &isSupervised)
+	require.NoError(t, err)
+	thread.SetShared(false)
+	var pipe [2]int
+	require.NoError(t, unix.Pipe(pipe[:]))
+	defer unix.Close(pipe[0])
+	defer unix.Close(pipe[1])
+	// write returns whether the thread has the idle policy afterwards.
+	write := func(hasNextRequest bool) bool {
+		state := new(atomic.Uint32)
+		if hasNextRequest {
+			state.Store(1)
+		}
+		require.Zero(t, thread.writeWithIdlePolicy(pipe[1], []byte{0}, (*uint32)(unsafe.Pointer(state)), 0))
+		return getAttributes(t, 0).Policy == unix.SCHED_IDLE
+	}
+	assert.False(t, write(true))
+	for name, restore := range map[string]func(){
+		"the end of the sleep": func() { SleepAndRestorePolicies(0, []*PinnedThread{thread}) },
+		"a wait":               RestorePolicy,
+		"a shared CPU":         func() { thread.SetShared(true) },
+		"no next request":      func() { write(false) },
+	} {
+		thread.mayKeepIdlePolicy = true
+		assert.True(t, write(true), name)
+		assert.True(t, write(true), name)
+		restore()
+		assert.EqualValues(t, unix.SCHED_NORMAL, getAttributes(t, 0).Policy, name)
+	}
+	SleepAndRestorePolicies(0, []*PinnedThread{thread})
+	assert.False(t, write(true))
 }
