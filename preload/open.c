@@ -43,17 +43,30 @@ static bool has_free_descriptor(void) {
     return !is_full;
 }
 
+// A request saves the upcalls of an open that fails, and adds one to an open that succeeds.
+// So after MIN_SUCCESS_COUNT of the latter in a row, opens make no request until one fails.
+#define MIN_SUCCESS_COUNT 8
+static atomic_uint success_count;
+
 int forward_open(int directory_fd, const char *path, int flags, mode_t mode) {
     struct location location;
-    struct reply_header reply;
+    struct reply_header reply = {0};
     if (is_temporary(flags) || !locate_path(directory_fd, path, &location))
         return DECLINED;
     struct request request = {.operation = (flags & O_CREAT) != 0 ? OP_CREATE : OP_OPEN, .flags = (uint32_t)flags};
     pthread_testcancel();
-    int size = send_request(&location, request, &reply, sizeof reply);
-    if (size < 0)
+    bool is_reading = request.operation == OP_OPEN && (flags & O_ACCMODE) == O_RDONLY;
+    bool needs_request = !is_reading || success_count < MIN_SUCCESS_COUNT;
+    int size = needs_request ? send_request(&location, request, &reply, sizeof reply) : 0;
+    if (size < 0) {
+        success_count = 0;
         return size == DECLINED || has_free_descriptor() ? size : DECLINED;
+    }
     int fd = open_with_ticket(directory_fd, path, flags, mode, reply.ticket);
+    if (fd < 0)
+        success_count = 0;
+    else if (is_reading && (reply.ticket & TICKET_IS_OPTIONAL) != 0)
+        success_count++;
     // Any further request discards the unused answers, whose open for writing would give other clients ETXTBSY.
     if (fd < 0 && (flags & O_ACCMODE) != O_RDONLY && request.operation == OP_OPEN) {
         int saved_errno = errno;

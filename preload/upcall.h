@@ -39,6 +39,9 @@ struct reply_header {
     uint64_t ticket; // identifies the system call that the reply prepared
 };
 
+// This bit of the ticket for OP_OPEN says that the mount would make as few round trips without the request.
+#define TICKET_IS_OPTIONAL 2
+
 // Fills reply, which has reply_size bytes, and returns the length of its data.
 // Otherwise returns -1 with the call's errno, or DECLINED with errno unchanged.
 int send_request(struct location *location, struct request request, struct reply_header *reply, size_t reply_size);

@@ -82,6 +82,18 @@ func TestRoundTripCounts(t *testing.T) {
 	}
 }
 
+func TestOpensMakeNoRequestWhileTheySucceed(t *testing.T) {
+	f := startFixture(t)
+	f.runRemotely("mkdir -p " + deepDirectory + "; echo >" + deepDirectory + "/file")
+	process, directory := f.startDriver(true), f.local+"/"+deepDirectory
+	for range 64 {
+		process.requireResult("ok", "open 0 %s/file", directory)
+	}
+	process.requireResult("ok", "forbid 0 -") // only a request can now give ENOENT
+	process.requireResult("EPERM", "open 0 %s/missing", directory)
+	process.requireResult("ENOENT", "open 0 %s/missing", directory)
+}
+
 func TestChangesByAnotherClientApplyToTheNextCall(t *testing.T) {
 	f := startFixture(t)
 	f.runRemotely("mkdir -m 777 a a/b other")

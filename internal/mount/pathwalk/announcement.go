@@ -40,8 +40,15 @@ func (u *Upcall) CancelAnnouncement() { u.walker.discardAnnouncement(u.state) }
 
 // AnnounceOpen returns the ticket of the openat that takes over p.
 func (u *Upcall) AnnounceOpen(p Plan) uint64 {
-	u.state.announced = announcement{number: unix.SYS_OPENAT, ticket: makeTicket(), plan: p}
-	return u.state.announced.ticket
+	ticket := makeTicket()
+	if u.walker.isForwarding && u.SystemCallID != 0 && u.Thread.GetAnnotation() != nil {
+		ticket |= optionalTicketBit
+	}
+	u.state.announced = announcement{number: unix.SYS_OPENAT, ticket: ticket, plan: p}
+	return ticket
 }
 
-func makeTicket() uint64 { return rand.Uint64() | 1 }
+// optionalTicketBit is TICKET_IS_OPTIONAL of preload/upcall.h: the openat would forward its whole path by itself.
+const optionalTicketBit = 2
+
+func makeTicket() uint64 { return rand.Uint64()&^optionalTicketBit | 1 }
