@@ -8,6 +8,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -32,6 +33,21 @@ func runProgram(path string) error {
 func installProgram(t *testing.T, source, path string) {
 	writeFile(t, path, readFile(t, source))
 	require.NoError(t, os.Chmod(path, 0o755))
+}
+
+// countExecveWalks returns how often execve walks its path. TOMOYO, which Debian's kernels enable, walks it again to name the domain.
+func countExecveWalks(t *testing.T) int {
+	directory := t.TempDir()
+	err := unix.Mount("none", directory, "securityfs", 0, "")
+	if errors.Is(err, unix.ENODEV) { // TOMOYO needs that file system
+		return 1
+	}
+	require.NoError(t, err)
+	defer func() { require.NoError(t, unix.Unmount(directory, unix.MNT_DETACH)) }()
+	if _, err := os.Stat(directory + "/tomoyo"); err == nil {
+		return 2
+	}
+	return 1
 }
 
 func TestCallCounts(t *testing.T) {
@@ -76,7 +92,7 @@ func TestCallCounts(t *testing.T) {
 		{"openat2", 1, nil, func() error { return closeOnSuccess(unix.Openat2(root, "a/b/c", &unix.OpenHow{})) }},
 		{"readlink", 1, nil, func() error { _, err := os.Readlink(m.path + "/a/link"); return err }},
 		{"readlink of a file", 1, unix.EINVAL, func() error { _, err := os.Readlink(directory + "/file"); return err }},
-		{"execve", 1, nil, func() error { return runProgram(directory + "/program") }},
+		{"execve", countExecveWalks(t), nil, func() error { return runProgram(directory + "/program") }},
 		{"getxattr", 1, nil, func() error { return checkXattrs("value", unix.Getxattr, "user.name") }},
 		{"lgetxattr of a missing attribute", 1, unix.ENODATA, func() error { return checkXattrs("", unix.Lgetxattr, "user.missing") }},
 		{"listxattr", 1, nil, func() error { return checkXattrs("user.name\x00", listXattrs, "") }},
@@ -102,6 +118,29 @@ func TestCallCounts(t *testing.T) {
 		before := m.control("count calls")
 		assert.ErrorIs(t, test.call(), test.errno, test.name)
 		assert.Equal(t, test.callCount, m.control("count calls")-before, test.name)
+	}
+}
+
+func TestAbsentNameAfterDotDotTakesOneCall(t *testing.T) {
+	m := startObservedMount(t)
+	writeFile(t, m.remote+"/tool/bin/program", "")
+	writeFile(t, m.remote+"/tool/lib/file", "")
+	for path, created := range map[string]string{
+		"/tool/bin/../first":                      "/tool/first",
+		"/tool/bin/../../second":                  "/second",
+		"/tool/bin/../lib/tls/third":              "/tool/lib/tls/third",
+		"/tool/bin/../lib/../lib/../lib/fourth":   "/tool/lib/fourth",
+		"/tool/bin/../lib/fifth/../../lib/../lib": "/tool/lib/fifth/file",
+	} {
+		// Only an event loop continues, once it knows the directories and the kernel has the absent name.
+		for start, callCount := time.Now(), 0; callCount != 1; {
+			require.Less(t, time.Since(start), waitTimeout, path)
+			before := m.control("count calls")
+			require.ErrorIs(t, unix.Stat(m.path+path, new(unix.Stat_t)), unix.ENOENT, path)
+			callCount = m.control("count calls") - before
+		}
+		writeFile(t, m.remote+created, "")
+		assert.NoError(t, unix.Stat(m.path+path, new(unix.Stat_t)), path)
 	}
 }
 

@@ -27,8 +27,9 @@ type walk struct {
 	request *protocol.Request
 	// finalOp is what the kernel asks of the last file after its LOOKUP, or zero.
 	finalOp    protocol.Op
-	fullRoute  Route  // empty, except from newRepeatingWalk
-	stepBuffer []step // for makeSteps to overwrite; may be nil
+	fullRoute  Route        // empty, except from newRepeatingWalk
+	next       continuation // zero, except from addContinuation
+	stepBuffer []step       // for makeSteps to overwrite; may be nil
 
 	reply  *protocol.Reply
 	status fuse.Status
@@ -63,7 +64,7 @@ func (u *Upcall) makePlan(name string) (*protocol.Reply, fuse.Status) {
 		return nil, status
 	}
 	walks[0].stepBuffer = u.state.stepBuffer
-	p.steps, p.rest = walks[0].makeRepeatedSteps(u.Node.Reference.ID)
+	p.steps, p.rest = walks[0].makeContinuedSteps(u.Node.Reference.ID)
 	u.state.stepBuffer = p.steps
 	if len(walks) > 1 {
 		u.addSecondWalk(walks[0], walks[1])
@@ -90,6 +91,7 @@ func (u *Upcall) chooseWalks(name string) []*walk {
 		// Only here is it certain that the kernel follows the same symlinks, and so needs no hold on them.
 		w := u.newWalk(route)
 		w.request.SetSymlinkLimit(maxSymlinkCount)
+		u.addContinuation(w)
 		return []*walk{w}
 	}
 	// The path is a symlink's target. Only a plan knows what follows that.

@@ -17,7 +17,7 @@ import (
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
-// TryRead is for event loops, and gives the reply that the locking methods would. See journal/event-loops.md.
+// TryRead is for event loops, and gives the reply that the locking methods would, except that those read no continuation. See journal/event-loops.md.
 //
 //   - It completes, or declines without effect. It waits for no disk, log, client or key, and allocates nothing.
 //   - The kernel decides each call, with exactly the user's credentials, and with the claimed ones too if those differ.
@@ -42,6 +42,8 @@ type Workspace struct {
 	symlinks    symlinkWalk
 	data        []byte
 	searchPath  []byte
+
+	joinedEntries []protocol.Entry // see tryReadContinuation
 
 	// The latest refresh in this batch; watch is nil if there was none.
 	watch          *treewatch.Watch
@@ -115,7 +117,14 @@ func (r *Reader) TryRead(w *Workspace, call *fscall.Call, user *fscall.User) boo
 	if user.HasShrunk && call.Request.Handle != nil { // the open must be checked again
 		return false
 	}
-	return r.tryReadSegment(w, call, user) && (call.Reply.Status != protocol.StatusSymlink || r.tryReadAfterSymlink(w, call, user))
+	switch {
+	case !r.tryReadSegment(w, call, user):
+		return false
+	case call.Reply.Status == protocol.StatusSymlink:
+		return r.tryReadAfterSymlink(w, call, user)
+	}
+	r.tryReadContinuation(w, call, user)
+	return true
 }
 
 // tryReadSegment is TryRead up to the first symlink.
