@@ -152,6 +152,7 @@ func (l *Lister) listSmallDirectory(directory *tree.File, offset uint64, reply *
 	err := l.readBackingEntries(directory, 0, math.MaxInt64, 2*int(directory.Attributes.Size)+2*maxDirentSize, func(batch []protocol.DirectoryEntry) {
 		names = slices.Grow(names, len(batch))
 		for _, entry := range batch {
+			entry.Name = strings.Clone(entry.Name)
 			names = append(names, l.makeListedName(hasher, directory, entry))
 		}
 	})

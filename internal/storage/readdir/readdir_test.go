@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -88,7 +89,12 @@ func TestNameThatChangesDuringAScanIsLookedUp(t *testing.T) {
 	listing := f.add(f.tree.Root)
 	scan, _ := listing.beginScan(&Request{nameOffset: firstNameOffset}, 0, 4)
 	var scanned []listedName
-	require.NoError(t, f.scanRanges(f.tree.Root, 0, func(names []listedName) { scanned = append(scanned, names...) }))
+	require.NoError(t, f.scanRanges(f.tree.Root, 0, func(names []listedName) {
+		for _, listed := range names {
+			listed.name = strings.Clone(listed.name)
+			scanned = append(scanned, listed)
+		}
+	}))
 	require.NoError(t, os.Rename(filepath.Join(f.path, f.names[0]), filepath.Join(f.path, "renamed")))
 	f.ExpireName(f.tree.Root, f.names[0])
 	f.ExpireName(f.tree.Root, "renamed")

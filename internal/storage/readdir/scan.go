@@ -18,8 +18,9 @@ import (
 
 const (
 	scanBufferSize = 32 << 10
-	// maxSegmentSize is the bytes of a directory for each segment of its windows.
-	maxSegmentSize = 32 << 10
+	// maxSegmentSize is the bytes of a directory for each unsorted segment of its windows. Only one goroutine at a time
+	// adds names, and with 32 KiB each addition missed the CPU's caches. Sorting one such segment takes about 3 ms.
+	maxSegmentSize = 1 << 20
 	// ext4 reads a directory's blocks one at a time, in the order of its own hash. So ranges
 	// of that hash are read in parallel, each of at least minRangeSize bytes.
 	maxRangeCount, minRangeSize = 16, 64 << 10
@@ -110,7 +111,7 @@ func (l *directoryListing) endScan(scanTime time.Duration, isComplete bool) (add
 	return emptyWindowSize + scan.window.size
 }
 
-// scanRanges passes all names to visit, from several goroutines. It may repeat some, and does not change the atime.
+// scanRanges passes all names to visit, from several goroutines. It may repeat some, and does not change the atime. visit must copy what it keeps.
 func (l *Lister) scanRanges(id protocol.FileID, size uint64, visit func([]listedName)) error {
 	const flags = unix.O_RDONLY | unix.O_DIRECTORY | unix.O_NOATIME
 	scanRange := func(directory *tree.File, start, end uint64) error {
@@ -150,10 +151,13 @@ func (l *Lister) scanRanges(id protocol.FileID, size uint64, visit func([]listed
 }
 
 // readBackingEntries passes to visit the entries from the file system's own offset start on, at least until its offset end.
+// Each batch, with its names, is valid only during that call.
 func (l *Lister) readBackingEntries(directory *tree.File, start, end uint64, bufferSize int, visit func([]protocol.DirectoryEntry)) error {
+	var batch []protocol.DirectoryEntry
+	records := make([]byte, bufferSize)
 	for offset, size := start, bufferSize; offset < end; {
-		batch, err := directory.ReadDirectory(offset, uint64(size))
-		if len(batch) == 0 {
+		var err error
+		if batch, err = directory.AppendDirectoryEntries(batch[:0], offset, records[:size]); len(batch) == 0 {
 			return err
 		}
 		l.tree.Aliases.TranslateListing(batch)

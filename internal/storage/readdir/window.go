@@ -14,6 +14,8 @@ const (
 	emptyWindowSize = 512
 	// maxSegmentNameCount bounds what an insertion moves.
 	maxSegmentNameCount = 2048
+	// maxChunkNameCount bounds the slices of an unsorted segment, whose growth would copy each name five times.
+	maxChunkNameCount = 512
 )
 
 // packedName is a listedName without a pointer, so the collector does not scan the cache.
@@ -32,6 +34,8 @@ type segment struct {
 	size  int64 // of names, by getNameSize
 	// Until isSorted, names is in the order of insertion and may have duplicates. So the first reply sorts only one segment.
 	isSorted bool
+	// fullChunks have the names and text that precede those of an unsorted segment. They count in its size.
+	fullChunks []segment
 }
 
 func getNameSize(textSize int) int64 { return listedNameSize + int64(textSize) }
@@ -61,8 +65,25 @@ func (s *segment) copyNames(low uint64, names []packedName) segment {
 	return copied
 }
 
-// sortNames keeps one of equal names, which is stale if any is.
-func (s *segment) sortNames() {
+// appendUnsorted starts a new chunk if the current one is full.
+func (s *segment) appendUnsorted(listed listedName) {
+	if len(s.names) == maxChunkNameCount {
+		s.fullChunks = append(s.fullChunks, segment{names: s.names, text: s.text})
+		s.names, s.text = make([]packedName, 0, maxChunkNameCount), make([]byte, 0, len(s.text)+len(s.text)/16)
+	}
+	s.names = append(s.names, s.packName(listed))
+}
+
+// sortNames returns the sorted segments that replace s. It keeps one of equal names, which is stale if any is.
+func (s *segment) sortNames() []segment {
+	s.names = slices.Grow(s.names, len(s.fullChunks)*maxChunkNameCount)
+	for _, chunk := range s.fullChunks {
+		for _, packed := range chunk.names {
+			packed.textStart += uint32(len(s.text))
+			s.names = append(s.names, packed)
+		}
+		s.text = append(s.text, chunk.text...)
+	}
 	compare := func(a, b packedName) int {
 		if a.offset != b.offset {
 			return cmp.Compare(a.offset, b.offset)
@@ -78,7 +99,16 @@ func (s *segment) sortNames() {
 			distinct = append(distinct, packed)
 		}
 	}
-	*s = s.copyNames(s.low, distinct)
+	return s.splitNames(s.low, distinct)
+}
+
+// splitNames is copyNames into segments of at most maxSegmentNameCount. Equal offsets stay in one segment.
+func (s *segment) splitNames(low uint64, names []packedName) []segment {
+	middle := len(names) / 2
+	if len(names) <= maxSegmentNameCount || names[middle-1].offset == names[middle].offset {
+		return []segment{s.copyNames(low, names)}
+	}
+	return append(s.splitNames(low, names[:middle]), s.splitNames(names[middle].offset, names[middle:])...)
 }
 
 // searchName needs a sorted segment.
@@ -93,19 +123,20 @@ func (s *segment) searchName(offset uint64, name string) (index int, isFound boo
 
 // listingWindow has every name of a directory whose offset is from that of its first segment on, below high.
 type listingWindow struct {
-	segments []segment // in order, and at least one
-	high     uint64
-	size     int64     // bytes of names
-	cursor   uint64    // where the latest read began, or high if it reached the end
-	usedAt   time.Time // of the latest read, or else the end of the scan
-	isRead   bool
-	scanTime time.Duration
+	segments     []segment // in order, and at least one
+	high         uint64
+	initialWidth uint64    // the offsets of each segment of a new window
+	size         int64     // bytes of names
+	cursor       uint64    // where the latest read began, or high if it reached the end
+	usedAt       time.Time // of the latest read, or else the end of the scan
+	isRead       bool
+	scanTime     time.Duration
 }
 
 // newWindow returns an empty window. segmentCount would cover all offsets.
 func newWindow(low, high, segmentCount uint64) *listingWindow {
-	w := &listingWindow{high: high, cursor: low}
-	for ; low < high; low += endOffset/segmentCount + 1 {
+	w := &listingWindow{high: high, cursor: low, initialWidth: endOffset/segmentCount + 1}
+	for ; low < high; low += w.initialWidth {
 		w.segments = append(w.segments, segment{low: low})
 	}
 	return w
@@ -117,6 +148,10 @@ func (w *listingWindow) contains(offset uint64) bool { return w.getLow() <= offs
 
 // findSegment returns the index for an offset that the window contains.
 func (w *listingWindow) findSegment(offset uint64) int {
+	// During a scan all segments have initialWidth, which spares the search and its mispredicted branches.
+	if index := (offset - w.getLow()) / w.initialWidth; index+1 < uint64(len(w.segments)) && w.segments[index].low <= offset && offset < w.segments[index+1].low {
+		return int(index)
+	}
 	return sort.Search(len(w.segments), func(index int) bool { return w.segments[index].low > offset }) - 1
 }
 
@@ -126,19 +161,14 @@ func (w *listingWindow) put(listed listedName) (growth int64) {
 		return 0
 	}
 	segmentIndex := w.findSegment(listed.offset)
-	s, index := &w.segments[segmentIndex], len(w.segments[segmentIndex].names)
-	if s.isSorted {
-		var isFound bool
-		if index, isFound = s.searchName(listed.offset, listed.name); isFound {
-			packed := &s.names[index]
-			packed.inode, packed.fileType, packed.isStale = listed.inode, listed.fileType, listed.isStale
-			return 0
-		}
-	}
-	s.names = slices.Insert(s.names, index, s.packName(listed))
-	if middle := len(s.names) / 2; s.isSorted && len(s.names) > maxSegmentNameCount && s.names[middle-1].offset < s.names[middle].offset {
-		w.segments = slices.Replace(w.segments, segmentIndex, segmentIndex+1,
-			s.copyNames(s.low, s.names[:middle]), s.copyNames(s.names[middle].offset, s.names[middle:]))
+	if s := &w.segments[segmentIndex]; !s.isSorted {
+		s.appendUnsorted(listed)
+	} else if index, isFound := s.searchName(listed.offset, listed.name); isFound {
+		packed := &s.names[index]
+		packed.inode, packed.fileType, packed.isStale = listed.inode, listed.fileType, listed.isStale
+		return 0
+	} else if s.names = slices.Insert(s.names, index, s.packName(listed)); len(s.names) > maxSegmentNameCount {
+		w.segments = slices.Replace(w.segments, segmentIndex, segmentIndex+1, s.splitNames(s.low, s.names)...)
 	}
 	growth = getNameSize(len(listed.name))
 	w.size += growth
@@ -160,15 +190,22 @@ func (w *listingWindow) remove(listed listedName) {
 	}
 }
 
+func (w *listingWindow) sortSegment(index int) {
+	sorted := w.segments[index].sortNames()
+	w.size -= w.segments[index].size
+	for _, s := range sorted {
+		w.size += s.size
+	}
+	w.segments = slices.Replace(w.segments, index, index+1, sorted...)
+}
+
 // listNames passes the names from offset on to visit, in order, until it returns false. visit must not change the window.
 func (w *listingWindow) listNames(offset uint64, visit func(listedName) bool) {
 	for segmentIndex := w.findSegment(offset); segmentIndex < len(w.segments); segmentIndex++ {
-		s := &w.segments[segmentIndex]
-		if !s.isSorted {
-			w.size -= s.size
-			s.sortNames()
-			w.size += s.size
+		if !w.segments[segmentIndex].isSorted {
+			w.sortSegment(segmentIndex)
 		}
+		s := &w.segments[segmentIndex]
 		first, _ := s.searchName(offset, "")
 		for _, packed := range s.names[first:] {
 			if !visit(listedName{packed.offset, packed.inode, string(s.getText(packed)), packed.fileType, packed.isStale}) {

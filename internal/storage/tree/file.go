@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"strconv"
+	"strings"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -232,22 +233,29 @@ func transfer(call func(int, []byte, int64) (int, error), fd int, buffer []byte,
 // getdents records. Offsets are the file system's own, so they survive changes
 // to the directory and restarts.
 func (f *File) ReadDirectory(offset, size uint64) ([]protocol.DirectoryEntry, error) {
+	listing, err := f.AppendDirectoryEntries(nil, offset, make([]byte, size))
+	for index := range listing {
+		listing[index].Name = strings.Clone(listing[index].Name)
+	}
+	return listing, err
+}
+
+// AppendDirectoryEntries is ReadDirectory into records and listing. The names are valid only until records changes.
+func (f *File) AppendDirectoryEntries(listing []protocol.DirectoryEntry, offset uint64, records []byte) ([]protocol.DirectoryEntry, error) {
 	if _, err := unix.Seek(f.FD, int64(offset), unix.SEEK_SET); err != nil {
 		return nil, err
 	}
-	records := make([]byte, size)
 	count, err := unix.Getdents(f.FD, records)
 	if err != nil {
 		return nil, err
 	}
-	var listing []protocol.DirectoryEntry
 	var layout unix.Dirent
 	order := binary.NativeEndian
 	for records = records[:count]; len(records) > 0; {
 		length := order.Uint16(records[unsafe.Offsetof(layout.Reclen):])
 		name, _, _ := bytes.Cut(records[unsafe.Offsetof(layout.Name):length], []byte{0})
 		listing = append(listing, protocol.DirectoryEntry{
-			Name:       string(name),
+			Name:       unsafe.String(unsafe.SliceData(name), len(name)),
 			Inode:      order.Uint64(records[unsafe.Offsetof(layout.Ino):]),
 			Type:       records[unsafe.Offsetof(layout.Type)],
 			NextOffset: order.Uint64(records[unsafe.Offsetof(layout.Off):]),
