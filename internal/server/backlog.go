@@ -2,6 +2,7 @@ package server
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"nelmark.example/nelfs/internal/server/fairqueue"
 )
@@ -10,12 +11,35 @@ import (
 // calls without data that a client may send, so its pings and cached reads pass them. Beyond it, the requests stay in the socket.
 const maxBacklogSize = 128 << 10
 
+// Reads pass waiting mutations, so callers that alternate between them would all collect in the volume's queue, which
+// then takes ten times as long to drain. While that has minCongestedCount mutations, a connection with minThrottledCount
+// of them is throttled: its further requests stay in the socket. See journal/pause-storm.md.
+const minCongestedCount, minThrottledCount = 8 * maxMutationCount, 4
+
 // backlog is the tasks of one connection that wait for a volume's token.
 type backlog struct {
 	mu        sync.Mutex // taken before callqueue.Queue.mu, and never held while blocking
 	tasks     map[*task]bool
 	size      int
 	hasShrunk chan struct{} // has room for one
+	// mutationCount of tasks are mutations. It is written under mu.
+	mutationCount atomic.Int32
+}
+
+// isThrottled reports whether the loop should receive no further requests of c; see minCongestedCount.
+func (c *connection) isThrottled() bool {
+	if c.backlog.mutationCount.Load() < minThrottledCount {
+		return false
+	}
+	waitingCount, _ := c.volume.mutations.GetCounts()
+	return waitingCount >= minCongestedCount
+}
+
+// countLocked follows the addition of t to tasks, with a change of 1, or its removal, with -1.
+func (b *backlog) countLocked(t *task, change int) {
+	if b.size += change * t.size; t.queue == &t.connection.volume.mutations {
+		b.mutationCount.Add(int32(change))
+	}
 }
 
 func (b *backlog) hasSpace(size int) bool {
@@ -41,7 +65,7 @@ func (t *task) enterQueue(owner fairqueue.Owner) (hasToken bool) {
 		b.tasks = map[*task]bool{}
 	}
 	b.tasks[t] = true
-	b.size += t.size
+	b.countLocked(t, 1)
 	return false
 }
 
@@ -53,7 +77,7 @@ func (q *queuedTask) Run() {
 	t, b := (*task)(q), &q.connection.backlog
 	b.mu.Lock()
 	delete(b.tasks, t)
-	b.size -= t.size
+	b.countLocked(t, -1)
 	b.mu.Unlock()
 	select {
 	case b.hasShrunk <- struct{}{}:
@@ -64,11 +88,16 @@ func (q *queuedTask) Run() {
 
 // waitForBacklog blocks the connection's reader while its backlog exceeds maxBacklogSize, and it has not ended.
 func (c *connection) waitForBacklog() {
-	if c.backlog.hasSpace(0) {
+	c.blockReaderWhile(func() bool { return !c.backlog.hasSpace(0) })
+}
+
+// blockReaderWhile checks isBlocked whenever a task leaves the backlog, until the connection ends.
+func (c *connection) blockReaderWhile(isBlocked func() bool) {
+	if !isBlocked() {
 		return
 	}
 	defer c.startBlockedReports()()
-	for !c.backlog.hasSpace(0) {
+	for isBlocked() {
 		select {
 		case <-c.backlog.hasShrunk:
 		case <-c.ctx.Done():
@@ -88,4 +117,17 @@ func (c *connection) cancelBacklog() {
 		}
 	}
 	b.tasks = nil
+}
+
+// throttle is the reader of a suspended connection that isThrottled, and whose buffers are empty. It counts in activeCalls.
+type throttle connection
+
+// Run implements eventloop.Job.
+func (t *throttle) Run() {
+	c := (*connection)(t)
+	defer c.activeCalls.Done()
+	c.blockReaderWhile(c.isThrottled)
+	if err := c.socket.Resume(); err != nil {
+		c.closeAfterError(err)
+	}
 }

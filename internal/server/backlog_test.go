@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/server/callqueue"
 	"nelmark.example/nelfs/internal/server/fairqueue"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -101,5 +102,43 @@ func TestLargeWaitingCallLeavesLaterOnesInTheSocket(t *testing.T) {
 	release()
 	for range 3 {
 		require.NoError(t, c.readAnswer().GetError())
+	}
+}
+
+// See journal/pause-storm.md.
+func TestCongestedVolumeThrottlesOnlyConnectionsWithManyWaitingMutations(t *testing.T) {
+	f := startSingleLoop(t)
+	light, _ := f.connectTLS()
+	heavy, _ := f.connectTLS()
+	queue := &light.main.volume.mutations
+	queue.Capacity = 1
+	release, _ := queue.Acquire(t.Context(), fairqueue.Owner{})
+	sendMutations := func(c *testClient, count int) {
+		for slot := range count {
+			request := asRoot(makePathRequest(protocol.OpUnlink, "absent"))
+			request.Slot = uint32(slot)
+			c.Enqueue(c.prepareRequest(request))
+		}
+		c.requireSuccess(protocol.Request{Op: protocol.OpPing})
+	}
+	sendMutations(light, minThrottledCount-1)
+	sendMutations(heavy, minThrottledCount)
+	heavy.requireSuccess(protocol.Request{Op: protocol.OpPing})
+
+	tickets := make([]callqueue.Ticket, minCongestedCount)
+	for index := range tickets {
+		require.False(t, queue.Enter(&tickets[index], fairqueue.Owner{}))
+	}
+	heavy.Send(heavy.prepareRequest(makePathRequest(protocol.OpLookup, "absent")))
+	require.Eventually(t, heavy.main.isReaderBlocked.Load, testTimeout, time.Millisecond)
+	require.Equal(t, protocol.StatusProgress, heavy.readReply().Status)
+	light.requireSuccess(protocol.Request{Op: protocol.OpPing})
+
+	for index := range tickets {
+		require.True(t, queue.Cancel(&tickets[index]))
+	}
+	release()
+	for range minThrottledCount + 1 {
+		require.Equal(t, unix.ENOENT, heavy.readAnswer().Errno)
 	}
 }

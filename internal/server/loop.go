@@ -60,6 +60,8 @@ type turn struct {
 	connection *connection
 	frames     [][]byte
 	err        error // ended the reading; nil if more may be buffered
+	// isThrottled: the turn may have left input in the socket, which no event will report.
+	isThrottled bool
 }
 
 func (s *Server) newProcessor() eventloop.Processor {
@@ -165,7 +167,10 @@ func (p *processor) receiveTurn(poller *eventloop.Poller, c *connection) {
 	}
 	readyCount, _ := p.ready.GetCounts()
 	first, frameCount, err := len(p.frames), min(max(maxRoundFrameCount/(readyCount+1), 1), maxTurnFrameCount), c.ctx.Err()
-	c.stream.BeginReading()
+	isThrottled := c.isThrottled()
+	if !isThrottled { // without this, reading ends where the latest receive has emptied the socket
+		c.stream.BeginReading()
+	}
 	for err == nil && len(p.frames)-first < frameCount {
 		var frame []byte
 		if frame, err = c.stream.ReadSmallFrame(); err == nil {
@@ -173,7 +178,7 @@ func (p *processor) receiveTurn(poller *eventloop.Poller, c *connection) {
 			p.frames = append(p.frames, p.input[len(p.input)-len(frame):])
 		}
 	}
-	p.turns = append(p.turns, turn{c, p.frames[first:], err})
+	p.turns = append(p.turns, turn{c, p.frames[first:], err, isThrottled})
 }
 
 // executeTurn reports whether the connection may have further input for the loop.
@@ -188,6 +193,11 @@ func (p *processor) executeTurn(t *turn, arrival time.Duration) (hasMore bool) {
 	c.stream.StartFlush()
 	switch {
 	case len(frames) == 0 && rpc.IsWouldBlock(t.err):
+		if t.isThrottled {
+			c.socket.Suspend()
+			c.activeCalls.Add(1)
+			p.addJob((*throttle)(c))
+		}
 	case len(frames) == 0 && t.err == nil:
 		return true
 	default: // a goroutine also finds any error again
