@@ -48,6 +48,7 @@ type processor struct {
 	waitingJobCount int           // started or queued since the latest yield
 	nextYieldTime   time.Duration
 	load            tuning.Load // that the tuner does not have yet
+	cpuClaim        tuning.CPUClaim
 
 	// The request in execution borrows its strings from input, and the rest from these.
 	decoder codec.Codec
@@ -69,7 +70,10 @@ func (s *Server) newProcessor() eventloop.Processor {
 }
 
 // Close implements eventloop.Processor.
-func (p *processor) Close() { p.executor.workspace.Close() }
+func (p *processor) Close() {
+	p.executor.workspace.Close()
+	p.cpuClaim.Release()
+}
 
 // ProcessBatch implements eventloop.Processor.
 func (p *processor) ProcessBatch(poller *eventloop.Poller, sockets []*eventloop.Socket) (job eventloop.Job, expectsInput bool) {
@@ -93,7 +97,7 @@ func (p *processor) executeBatch(poller *eventloop.Poller) (job eventloop.Job, e
 	isAlone := len(p.turns) == 1
 	clear(p.turns)
 	tuner, hasBacklog := &p.executor.server.tuner, p.ready.FindWaiting() != nil
-	tuner.AddBatch(&p.load, len(p.frames), hasBacklog)
+	tuner.AddBatch(&p.load, len(p.frames))
 	isReadBound := tuner.IsReadBound()
 	expectsInput = expectsInput || isReadBound
 	isSaturated := (p.lastJob != nil || expectsInput || hasBacklog) && rpc.IsSaturated()
@@ -106,6 +110,9 @@ func (p *processor) executeBatch(poller *eventloop.Poller) (job eventloop.Job, e
 		p.yieldToJobs(hasBacklog)
 	} else {
 		p.waitingJobCount = 0
+	}
+	if isReadBound {
+		tuner.ShareCPUs(&p.cpuClaim)
 	}
 	job, p.lastJob = p.lastJob, nil
 	return job, expectsInput && !isSaturated

@@ -24,20 +24,22 @@ var CPUCount = runtime.GOMAXPROCS(0)
 const (
 	minHeadroom, maxHeadroom = 32 << 20, 1 << 30
 	headroomPerRequestRate   = 8 << 10 // bytes for each request a second
+	// Beyond maxUnscannedHeadroom, memory without pointers earns no headroom: holds and listings cost a collection
+	// nothing. Below it, large transfers need the room for their buffers.
+	maxUnscannedHeadroom = 192 << 20
 	// maxGCPercent bounds the heap if its live part grows suddenly.
-	minGCPercent, maxGCPercent = 100, 800
+	minGCPercent, defaultGCPercent, maxGCPercent = 20, 100, 800
 )
 
-// A server is read-bound while each loop gets minReadBoundRate requests a second, at most one in minRequestsPerJob needs a goroutine, and
-// half of them leave their loop no backlog. That ends at half of any of these. A loop then never waits for a P, since there are two for each CPU,
-// and it polls instead of sleeping. With more jobs or without idle CPUs, the kernel would preempt the jobs on those Ps. See journal/tail-latency.md.
+// A server is read-bound while each loop gets minReadBoundRate requests a second, and at most one in minRequestsPerJob needs a goroutine.
+// That ends at half of either. A loop then never waits for a P, since there are two for each CPU. It polls instead of sleeping,
+// and calls ShareCPUs. With more jobs, the kernel would preempt the jobs on those Ps. See journal/tail-latency.md.
 const minReadBoundRate, minRequestsPerJob = 6000, 32
 
 // Load is what loops have done.
 type Load struct {
 	JobCount     uint64 // goroutines for requests
 	requestCount uint64
-	backlogCount uint64 // requests of the batches after which connections were still waiting
 }
 
 // maxLocalRequestCount requests are added to a Tuner at a time, since all loops write that.
@@ -45,21 +47,18 @@ const maxLocalRequestCount = 256
 
 // Tuner is the load of one server. Its zero value is ready.
 type Tuner struct {
-	isReadBound                          atomic.Bool
-	_                                    cpu.CacheLinePad
-	requestCount, jobCount, backlogCount atomic.Uint64 // in the current second
-	_                                    cpu.CacheLinePad
+	isReadBound            atomic.Bool
+	_                      cpu.CacheLinePad
+	requestCount, jobCount atomic.Uint64 // in the current second
+	_                      cpu.CacheLinePad
+	claimedCPUs            cpuTable
 }
 
 // AddBatch counts a loop's batch in local, which belongs to that loop, and sometimes moves all of local to t.
-func (t *Tuner) AddBatch(local *Load, requestCount int, hasBacklog bool) {
-	if local.requestCount += uint64(requestCount); hasBacklog {
-		local.backlogCount += uint64(requestCount)
-	}
-	if local.requestCount >= maxLocalRequestCount {
+func (t *Tuner) AddBatch(local *Load, requestCount int) {
+	if local.requestCount += uint64(requestCount); local.requestCount >= maxLocalRequestCount {
 		t.requestCount.Add(local.requestCount)
 		t.jobCount.Add(local.JobCount)
-		t.backlogCount.Add(local.backlogCount)
 		*local = Load{}
 	}
 }
@@ -73,14 +72,14 @@ func (t *Tuner) IsReadBound() bool { return t.isReadBound.Load() }
 // Run changes the settings of the whole process, until ctx ends.
 func (t *Tuner) Run(ctx context.Context) {
 	growDescriptorTable()
-	percent := minGCPercent
+	percent := defaultGCPercent
 	for ticks := time.Tick(time.Second); ; {
 		select {
 		case <-ticks:
 		case <-ctx.Done():
 			return
 		}
-		load := Load{JobCount: t.jobCount.Swap(0), requestCount: t.requestCount.Swap(0), backlogCount: t.backlogCount.Swap(0)}
+		load := Load{JobCount: t.jobCount.Swap(0), requestCount: t.requestCount.Swap(0)}
 		if os.Getenv("GOGC") == "" {
 			percent = paceCollector(load.requestCount, percent)
 		}
@@ -103,8 +102,7 @@ func (l Load) isReadBound(loopCount uint64, wasReadBound bool) bool {
 	if wasReadBound {
 		factor = 2
 	}
-	return factor*l.requestCount >= max(minReadBoundRate*loopCount, minRequestsPerJob*l.JobCount) &&
-		2*factor*l.backlogCount <= (2*factor-1)*l.requestCount
+	return factor*l.requestCount >= max(minReadBoundRate*loopCount, minRequestsPerJob*l.JobCount)
 }
 
 func (t *Tuner) setReadBound(isReadBound bool) {
@@ -118,17 +116,17 @@ func (t *Tuner) setReadBound(isReadBound bool) {
 
 // paceCollector returns the new GOGC.
 func paceCollector(requestRate uint64, percent int) int {
-	liveSize := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	metrics.Read(liveSize)
+	sizes := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}}
+	metrics.Read(sizes)
 	// A change stops the world, so small ones are not made.
-	if target := computeGCPercent(requestRate, liveSize[0].Value.Uint64()); target > percent*3/2 || target < percent*2/3 || target == minGCPercent && percent != target {
+	if target := computeGCPercent(requestRate, sizes[0].Value.Uint64(), sizes[1].Value.Uint64()); target > percent*3/2 || target < percent*2/3 || target <= defaultGCPercent && percent > defaultGCPercent {
 		debug.SetGCPercent(target)
 		return target
 	}
 	return percent
 }
 
-func computeGCPercent(requestRate, liveSize uint64) int {
-	headroom := min(max(requestRate*headroomPerRequestRate, minHeadroom), maxHeadroom)
+func computeGCPercent(requestRate, liveSize, scannedSize uint64) int {
+	headroom := max(min(requestRate*headroomPerRequestRate, maxHeadroom), minHeadroom, min(liveSize, max(scannedSize, maxUnscannedHeadroom)))
 	return int(min(max(100*headroom/max(liveSize, 1), minGCPercent), maxGCPercent))
 }
