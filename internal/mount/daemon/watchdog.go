@@ -18,6 +18,7 @@ import (
 	"nelmark.example/nelfs/internal/mount/fusedev"
 	"nelmark.example/nelfs/internal/sys/fusectl"
 	"nelmark.example/nelfs/internal/sys/spin"
+	"nelmark.example/nelfs/internal/sys/stoptimer"
 )
 
 // The kernel aborts a FUSE connection when its last descriptor closes. A mount
@@ -51,6 +52,7 @@ func RunWatchdog(fileCountText string) error {
 	if err != nil {
 		return err
 	}
+	stoptimer.AllowIdling(func(bool) {}) // 20 wake-ups a second cost more than the idle mount (journal/farm-limits.md)
 	parentDeath := make(chan os.Signal, 1)
 	signal.Notify(parentDeath, parentDeathSignal)
 	if err := os.Stdout.Close(); err != nil { // tells the parent that it is watched

@@ -7,8 +7,11 @@ import (
 	"runtime"
 	"sync"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/sys/blocking"
 )
 
 // A process that is killed during a blocked drop cannot exit, and keeps the connection open.
@@ -38,8 +41,11 @@ func (w *inheritedWriter) write(message []byte) error {
 	threadID := unix.Gettid()
 	w.threadIDs.Store(threadID, nil)
 	defer w.threadIDs.Delete(threadID)
-	_, err := unix.Write(w.device, message)
-	return err
+	// blocking.Syscall6 keeps a stop of the world short in a process that has called stoptimer.AllowIdling.
+	if _, errno := blocking.Syscall6(unix.SYS_WRITE, uintptr(w.device), uintptr(unsafe.Pointer(&message[0])), uintptr(len(message)), 0, 0, 0); errno != 0 {
+		return errno
+	}
+	return nil
 }
 
 func (w *inheritedWriter) countBlockedWrites() (blockedCount int) {
