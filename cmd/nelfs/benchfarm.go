@@ -3,6 +3,7 @@ package main
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 	"time"
 
@@ -49,7 +50,12 @@ A failed call or a wrong result ends the command with 1, and keeps the logs.`,
 	flags.StringSliceVar(&options.WorkstationHosts, "workstation-hosts", nil, "comma-separated `names` of the workstations")
 	flags.StringVar(&options.Host, "host", "", "the `element` of those lists that this process is (default: the host name)")
 	flags.StringVar(&options.SecretFile, "secret-file", "", "a `file` with the same random text on every host")
-	flags.StringSliceVar(&options.Phases, "phases", phases, "comma-separated `names` of the phases to run")
+	flags.StringSliceVar(&options.Phases, "phases", phases, fmt.Sprintf("comma-separated `names` of the phases to run, among them any of the stress phases %v", workload.StressPhases))
+	flags.DurationVar(&options.StressDuration, "stress-duration", 10*time.Second, "duration of each stress phase, except open and reread")
+	flags.IntVar(&options.OpenFileCount, "open-files", 100, "files that each worker keeps open from the open phase to reread")
+	flags.IntVar(&options.MutationPercent, "mutation-percent", 10, "share of the mutate phase's operations that append to a hot file")
+	flags.IntVar(&options.IdleVolumeCount, "idle-volumes", 0, "further volumes, spread over all servers, which every mount has used once")
+	flags.IntVar(&options.WorkingSetMiB, "working-set-mib", 0, "with --capacity, also read a working set of this size")
 	flags.StringVar(&options.Interface, "interface", farm.InterfaceRun, "run (workers use \"nelfs run\") or mount")
 	flags.IntVar(&options.LibraryMiB, "library-mib", 50, "size of the launched program's shared libraries in MiB")
 	flags.IntVar(&options.FrameCount, "frames", 1, "frames that each worker publishes")

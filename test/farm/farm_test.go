@@ -109,6 +109,22 @@ func TestRollingRestartFailsNoCall(t *testing.T) {
 	}
 }
 
+func TestStressPhasesThroughKilledServer(t *testing.T) {
+	run := install(t).runFarm(t, "--servers", "1", "--replicas", "1", "--mounts", "2", "--phases", "open,browse,revoke,reread,mutate,log,lock,directory",
+		"--stress-duration", "50ms", "--open-files", "3", "--idle-volumes", "1", "--fault", "kill", "--fault-phase", "browse", "--fault-duration", "0s", "--json")
+	require.Zero(t, run.exitCode, run.stderr)
+	require.Contains(t, run.stderr, "Every result was right.")
+	var measured report.Report
+	require.NoError(t, json.Unmarshal([]byte(run.stdout), &measured))
+	require.Len(t, measured.Phases, 8)
+	for _, phase := range measured.Phases {
+		require.NotEmpty(t, phase.Timeline, phase.Name)
+	}
+	require.Equal(t, "server0", measured.Phases[1].Fault.Server)
+	require.Positive(t, measured.Phases[2].Latencies["denied"].Count)
+	require.EqualValues(t, 2*(3+1), measured.Phases[3].Latencies["read"].Count)
+}
+
 // The executable that is measured here adds a line to the shared log whenever a worker starts.
 func TestSeparateHostsDetectWrongResult(t *testing.T) {
 	installed := install(t)

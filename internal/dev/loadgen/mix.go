@@ -14,6 +14,8 @@ type Mix struct {
 	FailedOpen, Open, Stat, Access, Read int
 	Ping                                 int // a call that does no work, which measures the transport
 	Miss                                 int // a failed open of a name that no earlier call had
+	// OpensEachRead makes every read choose its file, instead of one in readsPerFile.
+	OpensEachRead bool
 }
 
 // The traffic of traced C builds (10% mutations) and of render farms (1%).
@@ -73,7 +75,7 @@ func (c *Client) runOperation(mix Mix, tree *Tree, index int) error {
 	case operationAccess:
 		return c.callPath(protocol.OpAccess, tree.GetPath(index), unix.R_OK, 0)
 	case operationRead:
-		return c.readCurrentFile(tree, index)
+		return c.readCurrentFile(tree, index, mix.OpensEachRead)
 	case operationPing:
 		return c.callPath(protocol.OpPing, "", 0, 0)
 	case operationMiss:
@@ -101,11 +103,11 @@ func (c *Client) replaceCurrentFile(tree *Tree, index int) (*File, error) {
 	return file, nil
 }
 
-func (c *Client) readCurrentFile(tree *Tree, index int) (err error) {
+func (c *Client) readCurrentFile(tree *Tree, index int, opensFile bool) (err error) {
 	c.mutex.Lock()
 	file := c.currentFile
 	c.mutex.Unlock()
-	if file == nil || rand.N(readsPerFile) == 0 {
+	if file == nil || opensFile || rand.N(readsPerFile) == 0 {
 		if file, err = c.replaceCurrentFile(tree, index); err != nil {
 			return err
 		}

@@ -41,12 +41,17 @@ type saturation struct {
 func (s *Settings) listSaturations() []saturation {
 	small, largeFileCount := loadgen.NewWorkingSet(max(2, 200*s.Size)), max(2, 5*s.Size)
 	large := &loadgen.Tree{Name: "large", FileCount: largeFileCount, DataFileCount: largeFileCount, DataSize: protocol.MaxDataSize}
-	return []saturation{
+	loads := []saturation{
 		{"no load", small, loadgen.Mix{}, 0, false},
 		{"stat/s", small, loadgen.Mixes["stat"], 8, false},
 		{"render mix/s", small, loadgen.RenderMix, 8, false},
 		{"MiB/s", large, loadgen.Mix{Read: 100}, 1, true},
 	}
+	if s.WorkingSetMiB == 0 {
+		return loads
+	}
+	workingSet := &loadgen.Tree{Name: "larger", FileCount: max(2, s.WorkingSetMiB), DataFileCount: max(2, s.WorkingSetMiB), DataSize: protocol.MaxDataSize}
+	return append(loads, saturation{"MiB/s of the working set", workingSet, loadgen.Mix{Read: 100, OpensEachRead: true}, 1, true})
 }
 
 // measureCapacities saturates the software volume with each of CacheCounts.
@@ -54,8 +59,8 @@ func (h *host) measureCapacities(ctx context.Context) error {
 	if len(h.CacheCounts) == 0 {
 		return nil
 	}
-	if export, loads := filepath.Join(h.getDataDirectory(0), workload.SoftwareVolume), h.listSaturations(); h.index == 0 {
-		if err := errors.Join(os.Chmod(export, 0o777), loads[0].tree.Create(export), loads[len(loads)-1].tree.Create(export)); err != nil {
+	if h.index == 0 {
+		if err := h.createTrees(); err != nil {
 			return err
 		}
 	}
@@ -80,6 +85,16 @@ func (h *host) measureCapacities(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// createTrees writes the files of all loads directly into the software volume's export.
+func (h *host) createTrees() error {
+	export := filepath.Join(h.getDataDirectory(0), workload.SoftwareVolume)
+	err := os.Chmod(export, 0o777)
+	for _, load := range slices.CompactFunc(h.listSaturations(), func(a, b saturation) bool { return a.tree == b.tree }) {
+		err = errors.Join(err, load.tree.Create(export))
+	}
+	return err
 }
 
 // connectSession uses the certificate and the cluster map of worker's mount.

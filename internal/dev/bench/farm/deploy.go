@@ -21,6 +21,8 @@ import (
 // pprofPortOffset is from a node's metrics address, which is a loopback address.
 const pprofPortOffset = 1
 
+const groupFileName = "group"
+
 func getNodeDirectory(node localcluster.Node) string { return filepath.Dir(node.GetConfigPath()) }
 
 // getDataDirectory returns the parent of a server's exports and their state directories.
@@ -100,7 +102,7 @@ func (h *host) deployServers(ctx context.Context) error {
 
 // startServer enrolls this host's server with command, prepares its disk and starts it.
 func (h *host) startServer(ctx context.Context, input string, command ...string) error {
-	node, volumes := h.getServer(h.index), h.listVolumes(h.index)
+	node, volumes := h.getServer(h.index), h.filterVolumes(h.listAllVolumes(), h.index)
 	command = append(command, "--name", h.name, "--address", h.getAddress(h.index, dataPortOffset), "--listen", h.getListenAddress(dataPortOffset), "--metrics=false")
 	if _, err := h.runCommand(ctx, node, input, command...); err != nil {
 		return err
@@ -113,8 +115,8 @@ func (h *host) startServer(ctx context.Context, input string, command ...string)
 			return err
 		}
 	}
-	passwd, group := workload.FormatAccounts()
-	err := job.WriteFiles(ctx, getNodeDirectory(node), map[string][]byte{"passwd": passwd, "group": group})
+	passwd, group := workload.FormatAccounts(false)
+	err := job.WriteFiles(ctx, getNodeDirectory(node), map[string][]byte{"passwd": passwd, groupFileName: group})
 	for _, volume := range volumes {
 		err = errors.Join(err, os.MkdirAll(filepath.Join(h.getDataDirectory(h.index), volume), 0o755))
 	}
@@ -122,11 +124,11 @@ func (h *host) startServer(ctx context.Context, input string, command ...string)
 		return err
 	}
 	// Root writes the inputs and checks the results.
-	return h.startNode(ctx, node, "server.toml", "passwd_file = 'passwd'\ngroup_file = 'group'\ncoordinator_directory = 'etcd'\nroot_hosts = ['*']\n")
+	return h.startNode(ctx, node, "server.toml", "passwd_file = 'passwd'\ngroup_file = '"+groupFileName+"'\ncoordinator_directory = 'etcd'\nroot_hosts = ['*']\n")
 }
 
 func (h *host) addVolumes(ctx context.Context, dataDirectories []string) error {
-	for _, volume := range workload.Volumes {
+	for _, volume := range h.listAllVolumes() {
 		command := []string{"volume", "add", volume}
 		for _, server := range h.listReplicas()[volume] {
 			command = append(command, h.getServer(server).GetName()+":"+filepath.Join(dataDirectories[server], volume))
@@ -172,7 +174,7 @@ func (h *host) deployMounts(ctx context.Context) error {
 			return err
 		}
 		// A workstation that is about to start a job has its sessions already.
-		for _, volume := range workload.Volumes {
+		for _, volume := range h.listAllVolumes() {
 			if _, err := os.Stat(filepath.Join(node.GetMountpoint(), volume)); err != nil {
 				return err
 			}
@@ -194,6 +196,9 @@ func (h *host) writeInputs(ctx context.Context) (err error) {
 	var generated *workload.Job
 	if h.getWorkstationIndex() == 0 {
 		if generated, err = workload.Generate(ctx, h.getLocalRoot(), h.Settings.Settings); err != nil {
+			return err
+		}
+		if err := generated.GenerateStressInputs(ctx, h.getLocalRoot(), h.listPhases()); err != nil {
 			return err
 		}
 		if err := forEach(ctx, workload.Volumes, func(_ int, volume string) error {

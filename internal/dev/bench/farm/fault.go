@@ -37,9 +37,12 @@ func (h *host) injectFault(ctx context.Context, phase workload.Phase, start time
 	return fault, server.Start(ctx, h.Binary)
 }
 
-// estimatePeak returns half of the least time that phase can take, if every worker
-// makes the calls of the one that ran alone. At that time the load is still full.
+// estimatePeak returns half of the least time that phase can take, if every worker makes the calls of the one
+// that ran alone. At that time the load is still full. In a stress phase it leaves most of the time for the recovery.
 func (h *host) estimatePeak(phase workload.Phase) time.Duration {
+	if phase.IsStress() {
+		return h.StressDuration / 4
+	}
 	reference := h.references[phase]
 	workers := make([]report.Worker, h.countWorkers())
 	for worker := range workers {

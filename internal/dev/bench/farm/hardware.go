@@ -10,6 +10,7 @@ import (
 	"nelmark.example/nelfs/internal/dev/bench/bare"
 	"nelmark.example/nelfs/internal/dev/bench/farm/barrier"
 	"nelmark.example/nelfs/internal/dev/bench/farm/report"
+	"nelmark.example/nelfs/internal/dev/bench/farm/workload"
 )
 
 const (
@@ -79,8 +80,8 @@ func (h *host) measureHardware(ctx context.Context) error {
 		}
 		hardware.Servers[names[server]] = report.Server{Rates: rates, Flush: hosts[server].Flush}
 	}
-	for volume, servers := range h.listReplicas() {
-		for _, server := range servers {
+	for _, volume := range workload.Volumes {
+		for _, server := range h.listReplicas()[volume] {
 			hardware.Replicas[volume] = append(hardware.Replicas[volume], names[server])
 		}
 	}

@@ -249,6 +249,11 @@ func (h *host) checkResults(ctx context.Context) error {
 			h.recordFailure(h.job.CheckShow(h.getMount(h.getReferenceWorker()).GetMountpoint(), show, workers))
 		}
 	}
+	if workstation == 0 {
+		for _, phase := range phases {
+			h.recordFailure(workload.CheckStressPhase(h.getMount(h.getReferenceWorker()).GetMountpoint(), phase, h.countWorkers()))
+		}
+	}
 	return forEach(ctx, h.listWorkers((workstation+1)%len(h.listWorkstations())), func(index, worker int) error {
 		// With one workstation too, another mount reads than the one that wrote.
 		h.recordFailure(h.job.CheckWorker(mounts[(index+1)%len(mounts)].GetMountpoint(), worker, phases))

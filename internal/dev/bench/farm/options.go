@@ -34,14 +34,17 @@ const (
 const DefaultPort = "7460"
 
 const (
-	maxHostCount  = 10000
-	maxMountCount = 1000
-	maxLibraryMiB = 1024
-	maxSize       = 1000
-	minSecretSize = 16
+	maxHostCount     = 10000
+	maxMountCount    = 1000
+	maxLibraryMiB    = 1024
+	maxSize          = 1000
+	maxWorkingSetMiB = 1 << 24
+	minSecretSize    = 16
 	// runFormat changes with the sequence of barriers or the values that hosts exchange.
-	runFormat = 4
+	runFormat = 5
 )
+
+var allPhases = slices.Concat(workload.Phases, workload.StressPhases)
 
 // Settings must be equal on all hosts of a run.
 type Settings struct {
@@ -51,6 +54,7 @@ type Settings struct {
 	ServerCount                   int
 	MountCount                    int // on each workstation
 	ReplicaCount                  int // of the largest show
+	IdleVolumeCount               int // further volumes, which every mount has used once
 	Phases                        []string
 	Interface                     string
 	ProbeDuration                 time.Duration
@@ -58,6 +62,7 @@ type Settings struct {
 	// CacheCounts has the numbers of caches with which the capacity of a volume is measured after the job.
 	CacheCounts      []int
 	CapacityDuration time.Duration
+	WorkingSetMiB    int // of a further measurement of the capacity, unless it is zero
 
 	Fault, FaultPhase, FaultVolume string
 	FaultServer                    string // if not empty, it replaces FaultVolume's primary
@@ -105,9 +110,13 @@ func (o *Options) validate() error {
 		checkRange("--replicas", o.ReplicaCount, 1, config.MaxReplicaCount), checkRange("--job-size", o.Size, 1, maxSize),
 		checkRange("--library-mib", o.LibraryMiB, 0, maxLibraryMiB), checkRange("--frames", o.FrameCount, 1, workload.MaxFrameCount),
 		checkChoice("--interface", o.Interface, InterfaceRun, InterfaceMount), checkChoice("--disk", o.Disk, localcluster.DiskImage, localcluster.DiskDirectory),
-		checkRange("the number of --phases", len(o.Phases), 1, len(workload.Phases)))
+		checkRange("the number of --phases", len(o.Phases), 1, len(allPhases)),
+		checkRange("--idle-volumes", o.IdleVolumeCount, 0, maxSize), checkRange("--working-set-mib", o.WorkingSetMiB, 0, maxWorkingSetMiB))
 	for _, phase := range o.Phases {
-		errs = append(errs, checkChoice("--phases", phase, workload.Phases...))
+		errs = append(errs, checkChoice("--phases", phase, allPhases...))
+	}
+	if phases := o.listPhases(); slices.ContainsFunc(phases, workload.Phase.IsStress) {
+		errs = append(errs, o.validateStress(phases))
 	}
 	for _, count := range o.CacheCounts {
 		errs = append(errs, checkRange("--capacity", count, 0, o.ServerCount-1))
@@ -128,6 +137,17 @@ func (o *Options) validate() error {
 	if o.FaultServer != "" {
 		cluster := localcluster.Cluster{Settings: localcluster.Settings{Servers: o.ServerCount}}
 		errs = append(errs, checkChoice("--fault-server", o.FaultServer, localcluster.ListNames(cluster.ListServers())...))
+	}
+	return errors.Join(errs...)
+}
+
+func (o *Options) validateStress(phases []workload.Phase) error {
+	errs := []error{checkRange("--open-files", o.OpenFileCount, 0, workload.MaxOpenFileCount), checkRange("--mutation-percent", o.MutationPercent, 1, 100)}
+	if o.StressDuration <= 0 || o.StressDuration >= o.PhaseTimeout {
+		errs = append(errs, fmt.Errorf("expected a positive --stress-duration below the --phase-timeout of %v, got %v", o.PhaseTimeout, o.StressDuration))
+	}
+	if slices.Contains(phases, workload.Reread) && !slices.Contains(phases, workload.Open) {
+		errs = append(errs, fmt.Errorf("--phases: %s needs %s", workload.Reread, workload.Open))
 	}
 	return errors.Join(errs...)
 }
@@ -182,9 +202,9 @@ func (s *Settings) encode() string {
 	return fmt.Sprintf("format %d %s", runFormat, text)
 }
 
-// listPhases returns the selected phases, in the job's order.
+// listPhases returns the selected phases, in their fixed order.
 func (s *Settings) listPhases() []workload.Phase {
-	return slices.DeleteFunc(slices.Clone(workload.Phases), func(phase workload.Phase) bool { return !slices.Contains(s.Phases, string(phase)) })
+	return slices.DeleteFunc(slices.Clone(allPhases), func(phase workload.Phase) bool { return !slices.Contains(s.Phases, string(phase)) })
 }
 
 func (s *Settings) isFaultPhase(phase workload.Phase) bool {
@@ -215,7 +235,7 @@ func (s *Settings) getReferenceWorker() int { return workload.GetSpareWorker(s.c
 // primary. Each replica gets the next server, so those after the fifth are spare.
 func (s *Settings) listReplicas() map[string][]int {
 	replicas, next := map[string][]int{}, 0
-	for _, volume := range workload.Volumes {
+	for _, volume := range s.listAllVolumes() {
 		count := 1
 		if volume == workload.Shows[0] {
 			count = s.ReplicaCount
@@ -228,8 +248,19 @@ func (s *Settings) listReplicas() map[string][]int {
 	return replicas
 }
 
-// listVolumes returns the volumes of which server has a replica.
-func (s *Settings) listVolumes(server int) []string {
+// listAllVolumes returns the volumes of the job, and then the idle ones.
+func (s *Settings) listAllVolumes() []string {
+	volumes := slices.Clone(workload.Volumes)
+	for index := range s.IdleVolumeCount {
+		volumes = append(volumes, fmt.Sprint("idle", index))
+	}
+	return volumes
+}
+
+// listVolumes returns the volumes of the job of which server has a replica.
+func (s *Settings) listVolumes(server int) []string { return s.filterVolumes(workload.Volumes, server) }
+
+func (s *Settings) filterVolumes(volumes []string, server int) []string {
 	replicas := s.listReplicas()
-	return slices.DeleteFunc(slices.Clone(workload.Volumes), func(volume string) bool { return !slices.Contains(replicas[volume], server) })
+	return slices.DeleteFunc(slices.Clone(volumes), func(volume string) bool { return !slices.Contains(replicas[volume], server) })
 }

@@ -28,6 +28,7 @@ func TestBadOptionsAreRefusedBeforeAnyChange(t *testing.T) {
 		"--fault-phase: expected":   func(o *Options) { o.Fault, o.FaultPhase = FaultKill, "publish" },
 		"--fault-server: expected":  func(o *Options) { o.FaultServer = "server3" },
 		"needs 3 servers, got 2":    func(o *Options) { o.ServerCount = 2 },
+		"reread needs open":         func(o *Options) { o.Phases = []string{"reread"} },
 		"--binary: stat":            func(o *Options) { o.Binary = o.Directory + "/absent" },
 		`--host: "c" is in neither`: func(o *Options) { setHosts(o, "c", "a", "b") },
 		"a host appears twice":      func(o *Options) { setHosts(o, "a", "a", "a") },

@@ -24,9 +24,10 @@ type phaseRecord struct {
 	Host      report.Host
 	Workers   []report.Worker
 	Latencies map[string]*histogram.Histogram
+	Timeline  map[int]*histogram.Histogram // as in report.Records
 	Fault     *report.Fault
 
-	mutex sync.Mutex // guards Latencies while the phase runs
+	mutex sync.Mutex // guards Latencies and Timeline while the phase runs
 }
 
 func (r *phaseRecord) recordCall(name string, latency time.Duration) {
@@ -35,12 +36,19 @@ func (r *phaseRecord) recordCall(name string, latency time.Duration) {
 	findHistogram(r.Latencies, name).Record(latency)
 }
 
+func (r *phaseRecord) recordSystemCall(call workload.Call) {
+	r.recordCall(call.Name, call.Latency)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	findHistogram(r.Timeline, int(call.Start/time.Second)).Record(call.Latency)
+}
+
 // findHistogram adds the histogram if it is absent.
-func findHistogram(histograms map[string]*histogram.Histogram, name string) *histogram.Histogram {
-	if histograms[name] == nil {
-		histograms[name] = new(histogram.Histogram)
+func findHistogram[Key comparable](histograms map[Key]*histogram.Histogram, key Key) *histogram.Histogram {
+	if histograms[key] == nil {
+		histograms[key] = new(histogram.Histogram)
 	}
-	return histograms[name]
+	return histograms[key]
 }
 
 func (h *host) getWorkerCommandLine() []string {
@@ -52,7 +60,7 @@ func (h *host) getWorkerCommandLine() []string {
 
 // describeWorker returns the record of a worker without its measurements.
 func (h *host) describeWorker(phase workload.Phase, worker int) report.Worker {
-	return report.Worker{Host: h.listWorkstations()[worker/h.MountCount], Show: workload.GetShow(worker), InputVolume: workload.GetInputVolume(phase, worker)}
+	return report.Worker{Host: h.listWorkstations()[worker/h.MountCount], Show: workload.GetOutputVolume(phase, worker), InputVolume: workload.GetInputVolume(phase, worker)}
 }
 
 func (h *host) describeRun() string {
@@ -92,11 +100,14 @@ func (h *host) runPhases(ctx context.Context) error {
 }
 
 func mergeRecords(phase workload.Phase, reference report.Reference, hosts []*phaseRecord) report.Records {
-	merged := report.Records{Name: string(phase), Reference: reference, Latencies: map[string]*histogram.Histogram{}}
+	merged := report.Records{Name: string(phase), Reference: reference, Latencies: map[string]*histogram.Histogram{}, Timeline: map[int]*histogram.Histogram{}}
 	for _, record := range hosts {
 		merged.Hosts, merged.Workers = append(merged.Hosts, record.Host), append(merged.Workers, record.Workers...)
 		for name, latencies := range record.Latencies {
 			findHistogram(merged.Latencies, name).Merge(latencies)
+		}
+		for second, latencies := range record.Timeline {
+			findHistogram(merged.Timeline, second).Merge(latencies)
 		}
 		if record.Fault != nil {
 			merged.Fault = record.Fault
@@ -107,7 +118,7 @@ func mergeRecords(phase workload.Phase, reference report.Reference, hosts []*pha
 
 // measurePhase counts the calls around a phase. No host reads counters while another's workers run.
 func (h *host) measurePhase(ctx context.Context, phase workload.Phase, workers []*workload.Worker) (*phaseRecord, error) {
-	record := &phaseRecord{Host: report.Host{Name: h.name, IsServer: h.isServer()}, Latencies: map[string]*histogram.Histogram{}}
+	record := &phaseRecord{Host: report.Host{Name: h.name, IsServer: h.isServer()}, Latencies: map[string]*histogram.Histogram{}, Timeline: map[int]*histogram.Histogram{}}
 	before, err := readAllCounters(ctx, h.listOwnNodes())
 	if err != nil {
 		return nil, err
@@ -190,7 +201,7 @@ func (h *host) runPhase(ctx context.Context, phase workload.Phase, workers []*wo
 	var group sync.WaitGroup
 	for index, worker := range workers {
 		group.Go(func() {
-			outcome, err := worker.RunPhase(phase, workerStart, record.recordCall)
+			outcome, err := worker.RunPhase(phase, workerStart, record.recordSystemCall)
 			h.recordFailure(err)
 			measured := h.describeWorker(phase, worker.Index)
 			measured.Elapsed, measured.CPUTime, measured.HasFailed = outcome.Elapsed, outcome.CPUTime, err != nil
@@ -199,6 +210,9 @@ func (h *host) runPhase(ctx context.Context, phase workload.Phase, workers []*wo
 	}
 	if record.Fault, err = h.restartServers(ctx, phase, start); err == nil && record.Fault == nil {
 		record.Fault, err = h.injectFault(ctx, phase, start)
+	}
+	if err == nil && phase == workload.Revoke {
+		err = h.revokeLicenses(ctx, start)
 	}
 	if err != nil {
 		return start, report.Finishes{}, err

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"time"
 
 	"nelmark.example/nelfs/internal/dev/bench/farm/barrier"
 	"nelmark.example/nelfs/internal/dev/bench/farm/report"
@@ -60,12 +59,12 @@ func (h *host) runAlone(ctx context.Context, commandLine []string, root string, 
 	}
 	defer worker.Stop()
 	records := map[workload.Phase]report.Worker{}
-	for _, phase := range h.listPhases() {
+	for _, phase := range slices.DeleteFunc(h.listPhases(), workload.Phase.IsStress) {
 		before, err := readAllCounters(ctx, mounts)
 		if err != nil {
 			return nil, err
 		}
-		outcome, err := worker.RunPhase(phase, workload.ReadClock(), func(string, time.Duration) {})
+		outcome, err := worker.RunPhase(phase, workload.ReadClock(), func(workload.Call) {})
 		if err != nil {
 			return nil, err
 		}

@@ -116,6 +116,7 @@ type Records struct {
 	Workers   []Worker // not empty
 	Hosts     []Host
 	Latencies map[string]*histogram.Histogram // by the name of the call
+	Timeline  map[int]*histogram.Histogram    // the system calls, by the second of the phase in which they started
 	Fault     *Fault
 }
 
@@ -132,6 +133,7 @@ type Phase struct {
 	ComputeShare float64                      `json:"worker_compute_share"`
 	WaitShare    float64                      `json:"worker_server_wait_share"`
 	Latencies    map[string]histogram.Summary `json:"latencies"`
+	Timeline     map[int]histogram.Summary    `json:"system_calls_by_second"`
 	Hosts        []Host                       `json:"hosts"`
 	Fault        *Fault                       `json:"fault,omitempty"`
 	Tail         Tail                         `json:"tail"`
@@ -194,13 +196,16 @@ func (r *Report) AddPhase(records Records) {
 	phase := Phase{
 		Name: records.Name, Calls: computeMean(workers).Calls, Hosts: records.Hosts, Fault: records.Fault,
 		Times: Times{reference.Local.Elapsed, reference.Alone.Elapsed, findWorkerFinishes(workers), r.Hardware.ComputeLimit(workers, reference)},
-		Shows: map[string]Finishes{}, Latencies: map[string]histogram.Summary{},
+		Shows: map[string]Finishes{}, Latencies: map[string]histogram.Summary{}, Timeline: map[int]histogram.Summary{},
 	}
 	for show, members := range groupWorkers(workers, getShow) {
 		phase.Shows[show] = findWorkerFinishes(members)
 	}
 	for name, latencies := range records.Latencies {
 		phase.Latencies[name] = latencies.Summarize()
+	}
+	for second, latencies := range records.Timeline {
+		phase.Timeline[second] = latencies.Summarize()
 	}
 	failed, _ := splitWorkers(workers, func(worker Worker) bool { return worker.HasFailed })
 	phase.FailedCount = len(failed)

@@ -24,6 +24,9 @@ import (
 //go:embed worker/worker.c
 var workerSource []byte
 
+//go:embed worker/stress.c
+var stressSource []byte
+
 // searchPath is the workers' whole environment, and omits the directories that only root can search.
 const searchPath = "PATH=/usr/local/bin:/usr/bin:/bin"
 
@@ -33,7 +36,7 @@ func BuildWorker(ctx context.Context, directory string) (string, error) {
 	if _, err := job.RunCommand(ctx, directory, nil, "env", searchPath, "python3", "-I", "-S", "-c", ""); err != nil {
 		return "", err
 	}
-	return job.CompileProgram(ctx, directory, "worker", workerSource)
+	return job.CompileProgram(ctx, directory, "worker", slices.Concat(workerSource, stressSource))
 }
 
 // Worker is a running worker process. It is not safe for concurrent use.
@@ -41,6 +44,7 @@ type Worker struct {
 	Index   int
 	job     *Job
 	root    string
+	program string
 	command *exec.Cmd
 	input   io.WriteCloser
 	output  *bufio.Scanner
@@ -50,6 +54,12 @@ type Worker struct {
 // Outcome is one worker's run of one phase.
 type Outcome struct {
 	Elapsed, CPUTime time.Duration
+}
+
+// Call is a system call that a worker has timed. Start counts from the start of its phase.
+type Call struct {
+	Name           string
+	Start, Latency time.Duration
 }
 
 // ReadClock returns the time on the workers' clock.
@@ -64,7 +74,7 @@ func ReadClock() time.Duration {
 func (j *Job) StartWorker(ctx context.Context, commandLine []string, root string, index int) (*Worker, error) {
 	command := exec.CommandContext(ctx, commandLine[0], slices.Concat(commandLine[1:], []string{filepath.Join(root, GetShow(index))})...)
 	command.Dir, command.Env = "/", []string{searchPath}
-	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Credential: &syscall.Credential{Uid: getUserID(index), Gid: getGroupID(index)}}
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Credential: &syscall.Credential{Uid: getUserID(index), Gid: getGroupID(index), Groups: []uint32{licenseGroupID}}}
 	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
 	input, inputErr := command.StdinPipe()
 	output, outputErr := command.StdoutPipe()
@@ -75,7 +85,7 @@ func (j *Job) StartWorker(ctx context.Context, commandLine []string, root string
 	if err := command.Start(); err != nil {
 		return nil, fmt.Errorf("start worker %d as user %d, who needs access to the program: %w", index, getUserID(index), err)
 	}
-	worker := &Worker{Index: index, job: j, root: root, command: command, input: input, output: bufio.NewScanner(output)}
+	worker := &Worker{Index: index, job: j, root: root, program: commandLine[len(commandLine)-1], command: command, input: input, output: bufio.NewScanner(output)}
 	if _, err := worker.runSteps(nil, "", 0, nil); err != nil {
 		worker.Stop()
 		return nil, fmt.Errorf("start worker %d: %w", index, err)
@@ -91,7 +101,7 @@ func (w *Worker) Stop() {
 
 // RunPhase runs phase, checks what the worker prints, and passes on each call that the worker
 // times. Elapsed counts from start, which is from ReadClock, also if there is an error.
-func (w *Worker) RunPhase(phase Phase, start time.Duration, onCall func(name string, latency time.Duration)) (Outcome, error) {
+func (w *Worker) RunPhase(phase Phase, start time.Duration, onCall func(Call)) (Outcome, error) {
 	steps, expectedOutput := w.listSteps(phase)
 	timeout := time.AfterFunc(w.job.PhaseTimeout, func() { _ = w.command.Cancel() }) // The worker may have just ended.
 	outcome, err := w.runSteps(steps, expectedOutput, start, onCall)
@@ -129,11 +139,13 @@ func (w *Worker) listSteps(phase Phase) (steps [][]string, expectedOutput string
 		for _, frame := range w.job.listFrames(w.Index) {
 			step = append(step, fmt.Sprint(frame))
 		}
+	default:
+		step = w.getStressStep(phase)
 	}
 	return [][]string{step}, expectedOutput
 }
 
-func (w *Worker) runSteps(steps [][]string, expectedOutput string, start time.Duration, onCall func(string, time.Duration)) (Outcome, error) {
+func (w *Worker) runSteps(steps [][]string, expectedOutput string, start time.Duration, onCall func(Call)) (Outcome, error) {
 	var input, output strings.Builder
 	for _, step := range steps {
 		input.WriteString(strings.Join(step, "\t") + "\n")
@@ -143,8 +155,8 @@ func (w *Worker) runSteps(steps [][]string, expectedOutput string, start time.Du
 		var name string
 		var first, second int64
 		line := w.output.Text()
-		if _, err := fmt.Sscanf(line, "@call %s %d", &name, &first); err == nil {
-			onCall(name, time.Duration(first))
+		if _, err := fmt.Sscanf(line, "@call %d %d %s", &first, &second, &name); err == nil {
+			onCall(Call{name, time.Duration(first) - start, time.Duration(second)})
 		} else if _, err := fmt.Sscanf(line, "@done %d %d", &first, &second); err == nil {
 			outcome := Outcome{time.Duration(first) - start, time.Duration(second) - w.cpuTime}
 			w.cpuTime = time.Duration(second)

@@ -52,6 +52,11 @@ type Settings struct {
 	FrameCount int `json:"frame_count"` // for each worker
 	// PhaseTimeout ends a worker that has not finished a phase, so that a collapse still gives a table.
 	PhaseTimeout time.Duration `json:"phase_timeout_ns"`
+
+	// StressDuration is the time after which a worker starts no further operation of a stress phase. It does not limit Open and Reread.
+	StressDuration  time.Duration `json:"stress_duration_ns"`
+	OpenFileCount   int           `json:"open_file_count"`  // for each worker, in Open
+	MutationPercent int           `json:"mutation_percent"` // of the operations of Mutate
 }
 
 func (s Settings) scaleCount(count int) int { return max(1, count*s.Size/100) }
@@ -70,10 +75,22 @@ func GetSpareWorker(workerCount, index int) int {
 	return (workerCount/len(showPattern) + 1 + index) * len(showPattern)
 }
 
-// GetInputVolume returns the volume from which a worker reads in phase. It writes only to its show.
+// GetInputVolume returns the volume from which a worker reads in phase.
 func GetInputVolume(phase Phase, worker int) string {
-	if phase == Launch || phase == Compile {
+	switch phase {
+	case Load, Publish:
+		return GetShow(worker)
+	case Log, Lock, Directory:
+		return Shows[0]
+	default:
 		return SoftwareVolume
+	}
+}
+
+// GetOutputVolume returns the volume that a worker changes in phase.
+func GetOutputVolume(phase Phase, worker int) string {
+	if phase.IsStress() {
+		return GetInputVolume(phase, worker)
 	}
 	return GetShow(worker)
 }
@@ -85,16 +102,20 @@ func getUserID(worker int) uint32 { return uint32(firstID + worker%userCount) }
 
 func getGroupID(worker int) uint32 { return uint32(firstID + showPattern[worker%len(showPattern)]) }
 
-// FormatAccounts returns the passwd and group files of the servers.
-func FormatAccounts() (passwd, group []byte) {
+// FormatAccounts returns the passwd and group files of the servers, before or after the revocation of the Revoke phase.
+func FormatAccounts(isAfterRevocation bool) (passwd, group []byte) {
 	passwd, group = []byte("root:x:0:0::/:/bin/false\nnobody:x:65534:65534::/:/bin/false\n"), []byte("root:x:0:\n")
 	members := map[string][]string{}
+	var licensees []string
 	for user := range userCount {
 		passwd = fmt.Appendf(passwd, "artist%d:x:%d:%d::/:/bin/false\n", user, getUserID(user), getGroupID(user))
 		members[GetShow(user)] = append(members[GetShow(user)], fmt.Sprint("artist", user))
+		if !isAfterRevocation || !isRevoked(user) {
+			licensees = append(licensees, fmt.Sprint("artist", user))
+		}
 	}
 	for index, show := range Shows {
 		group = fmt.Appendf(group, "%s:x:%d:%s\n", show, firstID+index, strings.Join(members[show], ","))
 	}
-	return passwd, group
+	return passwd, fmt.Appendf(group, "license:x:%d:%s\n", licenseGroupID, strings.Join(licensees, ","))
 }

@@ -38,7 +38,7 @@ func TestChecksPassAndDetectDamage(t *testing.T) {
 		worker, err := generated.StartWorker(t.Context(), []string{program}, root, index)
 		require.NoError(t, err)
 		defer worker.Stop()
-		_, err = worker.RunPhase(phase, ReadClock(), func(string, time.Duration) {})
+		_, err = worker.RunPhase(phase, ReadClock(), func(Call) {})
 		return err
 	}
 	workers := []int{0, 2} // both in show0

@@ -6,7 +6,7 @@
 //   load ASSET...             finds and reads each asset, and prints its checksum
 //   publish SEED FRAME...     locks, writes, renames, logs and unlocks each frame
 //   report                    prints "@done CLOCK CPU", in nanoseconds
-// Each timed call prints "@call NAME NANOSECONDS". A failure ends the process.
+// stress.c has further steps. Each timed call prints "@call CLOCK NANOSECONDS NAME". A failure ends the process.
 #define _GNU_SOURCE
 #include <err.h>
 #include <errno.h>
@@ -17,6 +17,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/file.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
@@ -43,7 +44,7 @@ static int64_t read_cpu_time(int who) {
 static long finish_call(const char *name, const char *path, int64_t start, long result, int allows_absence) {
 	if (result < 0 && !(allows_absence && errno == ENOENT))
 		err(1, "%s %s", name, path);
-	printf("@call %s %" PRId64 "\n", name, read_clock() - start);
+	printf("@call %" PRId64 " %" PRId64 " %s\n", start, read_clock() - start, name);
 	return result;
 }
 
@@ -113,6 +114,8 @@ static void publish_frame(uint64_t seed, uint64_t frame) {
 	TIME_CALL("unlink", lock_path, unlink(lock_path));
 }
 
+static void run_stress_step(char **words);
+
 static void run_step(char **words) {
 	if (strcmp(words[0], "run") == 0) {
 		run_program(words + 1);
@@ -122,9 +125,11 @@ static void run_step(char **words) {
 	} else if (strcmp(words[0], "publish") == 0) {
 		for (char **frame = words + 2; *frame; frame++)
 			publish_frame(strtoull(words[1], NULL, 10), strtoull(*frame, NULL, 10));
-	} else {
+	} else if (strcmp(words[0], "report") == 0) {
 		printf("@done %" PRId64 " %" PRId64 "\n", read_clock(), read_cpu_time(RUSAGE_SELF) + read_cpu_time(RUSAGE_CHILDREN));
 		fflush(stdout);
+	} else {
+		run_stress_step(words);
 	}
 }
 
