@@ -10,6 +10,16 @@ func (c *Client) SetKernel(kernel recalls.Kernel) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.recalls.SetKernelLocked(kernel)
+	if c.connection != nil && c.connection.isReasserted { // without this pass, the next connection's would not be paced
+		c.startRefreshLocked()
+	}
+}
+
+// startRefreshLocked follows a connection's reassertion, or SetKernel if that is later.
+func (c *Client) startRefreshLocked() {
+	if refresher, ok := c.recalls.GetKernelLocked().(recalls.Refresher); ok {
+		go refresher.RefreshAll()
+	}
 }
 
 // HasOverdueRecalls reports, without a lock, whether WaitForOverdueRecalls may block.
@@ -53,7 +63,5 @@ func (c *Client) completeReassertion(connection *connection, pending []<-chan st
 	defer c.mu.Unlock()
 	connection.isReasserted = true
 	c.holds.HastenReleases() // sendReleasesLocked has withheld some
-	if refresher, ok := c.recalls.GetKernelLocked().(recalls.Refresher); ok {
-		go refresher.RefreshAll()
-	}
+	c.startRefreshLocked()
 }
