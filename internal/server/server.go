@@ -23,10 +23,11 @@ import (
 	"nelmark.example/nelfs/internal/wire/rpc"
 )
 
-const (
-	maxReassertCount = 2 // that one volume executes at a time
-	handshakeTimeout = rpc.HandshakeTimeout
-)
+const handshakeTimeout = rpc.HandshakeTimeout
+
+// maxReassertCount is the reassertions that one volume executes at a time. A mount uses no cache before its
+// own has ended: with two on 8 CPUs, a farm ran at a seventh of its rate for 22 s (journal/farm-limits.md).
+var maxReassertCount = max(2, tuning.CPUCount/2)
 
 // Options configure a Server.
 type Options struct {
