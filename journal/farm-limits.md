@@ -11,3 +11,10 @@ One machine holds neither 4,000 mounts nor links that can fill, so these need th
 5. What gives with 60 volumes on each mount, and with 24 caches instead of 12?
 
 A working set of ten times the servers' memory needs disks and memory of their own, but no more than five servers and ten workstations.
+
+That cluster left four questions, for one with 1,024 mounts on 32 workstations, and seven servers:
+
+6. Do more concurrent reassertions and paced refreshes shorten the slow period after a restart?
+7. Do hedges after an overdue heartbeat shorten the calls that a paused or cut-off cache has?
+8. What do 60 volumes cost a mount, while the servers have descriptors enough?
+9. What gives with that working set?
