@@ -123,7 +123,7 @@ var injectedBugs = map[string]struct{ test, original, replacement string }{
 		"TestPausedCacheDelaysCallsBrieflyUnderCongestion", "state.isOverdue = true", "",
 	},
 	"the hedge of a large read costs as much as any": {
-		"TestLargeReadWaitsForTheTimeoutUnderCongestion", "hedgeCost*getCallCost(&e.call.request)", "hedgeCost",
+		"TestLargeReadWaitsForTheTimeoutUnderCongestion", "hedgeCost*getCallCost(e.call.request)", "hedgeCost",
 	},
 	"caches have no read window": {
 		"TestCongestedCachesShrinkTheReadWindow", "\t\tc.NoteReply(&pending.request, reply, pending.earlierReceivedSize, delay, time.Now())\n", "",

@@ -3,6 +3,7 @@ package cacheroute
 import (
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -35,8 +36,8 @@ func getCallCost(request *protocol.Request) float64 {
 // Call is a request that is with one or more caches.
 type Call struct {
 	router  *Router
-	tag     uint64 // on the main connection
-	request protocol.Request
+	tag     uint64            // on the main connection
+	request *protocol.Request // from requestCopies; nil once the call has ended
 	// These are constant, and for Await.
 	firstLink *link
 	isInline  bool
@@ -48,6 +49,9 @@ type Call struct {
 	hasEnded     bool
 }
 
+// requestCopies spares most of a call's memory. A new mount pays a page fault for each 4 KiB that it allocates.
+var requestCopies = sync.Pool{New: func() any { return new(protocol.Request) }}
+
 // Start gives a cacheable request to a cache, or returns nil if the primary must get it. The caller
 // must then run Await. The memory that request refers to must not change until the call has ended.
 func (r *Router) Start(request *protocol.Request) *Call {
@@ -56,9 +60,12 @@ func (r *Router) Start(request *protocol.Request) *Call {
 	if r.pool.options.IsRandom && rand.N(2) == 0 {
 		return nil
 	}
-	call, now := &Call{router: r, tag: request.Tag, request: *request}, time.Now()
+	call, now := &Call{router: r, tag: request.Tag}, time.Now()
+	call.request, _ = requestCopies.Get().(*protocol.Request)
+	*call.request = *request
 	l := call.addAttemptLocked(now)
 	if l == nil {
+		call.endLocked()
 		return nil
 	}
 	call.firstLink, call.isInline = l, l.unansweredSize <= rpc.MaxInlineSize
@@ -147,7 +154,7 @@ func (c *Call) addAttemptLocked(now time.Time) *link {
 		return nil
 	}
 	c.request.Slot = slot
-	e := a.link.enqueueLocked(&c.request, a, now)
+	e := a.link.enqueueLocked(c.request, a, now)
 	e.call, e.slot = c, slot
 	c.attempts = append(c.attempts, e)
 	c.attemptCount++
@@ -189,7 +196,9 @@ func (c *Call) endLocked() bool {
 		e.link.removeLocked(e)
 		c.router.cancelLocked(e)
 	}
-	c.hasEnded, c.attempts = true, nil
+	*c.request = protocol.Request{}
+	requestCopies.Put(c.request)
+	c.hasEnded, c.attempts, c.request = true, nil, nil
 	return true
 }
 
@@ -210,7 +219,7 @@ func (c *Call) acceptReplyLocked(e *exchange, reply *protocol.Reply, now time.Ti
 		c.removeAttemptLocked(e)
 		r.slots.free(e.slot)
 		e.attachment.backoff, e.attachment.isCutOff = backoff{}, false
-		r.notePopularityLocked(&c.request, reply)
+		r.notePopularityLocked(c.request, reply)
 		r.counters.AnswerCount.Add(1)
 		return c.endLocked()
 	}

@@ -189,7 +189,7 @@ func (l *link) noteTimeoutLocked(now time.Time) {
 func (l *link) hedgeCallsLocked(now time.Time) {
 	for _, e := range l.exchanges {
 		if e.call != nil && len(e.call.attempts) == 1 {
-			e.call.addHedgeLocked(hedgeCost*getCallCost(&e.call.request), now)
+			e.call.addHedgeLocked(hedgeCost*getCallCost(e.call.request), now)
 		}
 	}
 }

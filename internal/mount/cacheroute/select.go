@@ -91,7 +91,7 @@ func (r *Router) mustSparePrimaryLocked(call *Call, now time.Time) bool {
 
 // selectCacheLocked returns a cache that does not have call yet, or nil. It starts to attach those that it would prefer.
 func (r *Router) selectCacheLocked(call *Call, now time.Time) *attachment {
-	request, key, preferredCount := &call.request, r.pool.mountKey, ownCacheCount
+	request, key, preferredCount := call.request, r.pool.mountKey, ownCacheCount
 	if r.pool.options.IsRandom {
 		key, preferredCount = rand.Uint64(), 1
 	} else if request.Op == protocol.OpRead && !r.popularFiles[request.Target.Base.ID] {
@@ -151,7 +151,7 @@ func (r *Router) selectOwnLocked(call *Call, candidates []*attachment) *attachme
 	if weight := 1 / (ratio * ratio * ratio); index < 0 || r.run.cost >= maxRunCost*weight {
 		r.run = callRun{cache: candidates[(index+1)%len(candidates)]}
 	}
-	r.run.cost += getCallCost(&call.request)
+	r.run.cost += getCallCost(call.request)
 	return r.run.cache
 }
 
