@@ -18,7 +18,7 @@ in that launch ([faults-4](bugs/faults-4.md)). [caches.md](../docs/design/caches
 | A late reply | Discarded only if its own file was recalled meanwhile | The first design discarded every reply after 1 s. Below, the slowest 1% take 2 to 6 s |
 | Pages outside the lease | The data is kept, and an empty read confirms it | Reading from the primary instead moves data to it just when it is slow |
 | Small hot files | The cache marks them, and mounts read them from their own two caches | One owner for each chunk puts 10 MiB of libraries on a few links, one after the other. Spreading whenever a link is slow would defeat the owners for a large working set |
-| Hedges | Metadata only, 5% | A hedged read doubles its bytes, and makes a second cache fetch the chunk |
+| Hedges | Metadata only, 5%, [until a heartbeat is overdue](#a-paused-cache-under-congestion) | A hedged read doubles its bytes, and makes a second cache fetch the chunk |
 
 The options that lost were not built, so they have no figures.
 
@@ -108,6 +108,24 @@ Two caches that were cut off together cost 2 to 3 s, since a second timeout is f
 | **A prompt answer of another cache confirms the first failure; one hedge seeks it** | 71 to 141 ms | Passes |
 
 The 141 ms are a call that meets both caches, one after the other.
+
+## A paused cache under congestion
+
+With 4,000 mounts at 210,000 calls/s, a call took 17 ms at the median and 50 at the 99th percentile. No call failed when a cache was paused or cut off, but the slowest took 746 and 855 ms, against 120 to 640 in a second without a fault.
+The timeout is twice the longest recent delay of any link, and a link whose usual round trip exceeds 50 ms has no hedges.
+
+| Option | |
+|---|---|
+| A shorter timeout | Not built. It moves every call, without a bound, which caused the collapse above |
+| Hedge every call after the usual round trip, reads too | Not built. A read that waits for a fill would make a second cache fetch its chunk |
+| **Hedge once a heartbeat is overdue by two round trips, and avoid that cache** | A slow fill never delays a heartbeat, and the credit bounds calls and bytes to 5% |
+
+In `TestPausedCacheDelaysCallsBrieflyUnderCongestion`, with round trips of 16 ms and a timeout of 400 ms or more, a read of 128 KiB now gains under 100 ms, and later calls nothing. A read above 288 KiB costs more credit than a mount can save, and still waits for the timeout.
+
+## What routing costs
+
+In the launch and the compile of 4,000 mounts, `Router.Start` and the acceptance of a reply each took 3.3% of a mount's CPU time, and its TLS handshakes with caches 1.1%. Page faults on new heap memory took 12% of it, so the router now reuses its
+copies of requests: it allocates 232 bytes for a call instead of 616, of about 2,000 in package `client` and below. The gain in time was not measured.
 
 ## Costs and limits
 

@@ -114,6 +114,35 @@ That is 22 to 42% slower, against a target of 10%. But it compares an idle serve
 
 So the feed costs little, and any 16,000 requests a second cost about the same.
 
+### Why mutations are slower
+
+That test measured each condition once, in a fixed order, and its generator shared the machine. It now alternates the conditions in rounds, reads the server's own times, and has a **control**: the same caches validate at a second primary, on other CPUs.
+`-run TestMutationRateWithCaches -server-cpus 8 -clients 1000 -duration 350ms -rounds 6`, three runs of each version, alternately. Cells are the median of the runs, with their range, as a ratio to the same round's rate alone.
+
+| | Alone | Control | Quiet caches | 500,000 validated calls/s | The same ÷ control |
+|---|--:|--:|--:|--:|--:|
+| 1 caller, before | 1,340/s | 0.84 (0.77–0.90) | 0.92 (0.87–0.99) | 0.64 (0.60–0.69) | 0.77 (0.76–0.78) |
+| 1 caller, now | 1,340/s | 0.86 (0.83–0.87) | 0.98 (0.93–1.00) | 0.68 (0.67–0.70) | 0.79 (0.77–0.84) |
+| Its time in the server; of that in the flush, µs | 606; 387 | 681; 456 | 629; 402 | 861; 544 | |
+| The server's CPUs | 0.7 | 0.6 | 0.8 | 2.4 | |
+| 64 callers, before | 18,400/s | 0.96 (0.92–0.96) | 0.96 (0.92–1.01) | 0.83 (0.78–0.86) | 0.86 (0.85–0.90) |
+| 64 callers, now | 18,700/s | 0.92 (0.90–0.94) | 0.99 (0.97–0.99) | 0.80 (0.80–0.82) | 0.89 (0.85–0.89) |
+| The server's CPUs | 5.8 | 5.8 | 5.9 | 6.2 | |
+
+| Suspect | Finding |
+|---|---|
+| The feed, and locks that it shares with validations | 1 to 2%: quiet caches get every change |
+| The test | 14 of one caller's 32 points, and 8 of the 20 for 64 callers. The control slows even the flush by 70 µs, although it never reaches this server |
+| The event loop | Any other socket's batch ended the polling for a serial client. The loop now polls until a deadline. One caller gained 4 to 6 points, at the edge of the ranges, and 64 callers nothing |
+| Competition for CPUs | The rest for 64 callers. Validations and releases take 1.7 CPUs by themselves, and the mutations 5.8 of the 8, without the threads of the journal and the loop device |
+| Not separated | The rest for one caller: 90 µs in the flush and 90 µs beside it, on CPUs that are 70% idle. The loop's successor and shared cores are the candidates; neither was traced |
+
+**So caches by themselves cost 11% with 64 callers and 21% with one, against a target of 10%.** The primary's profile has no large part to remove: sends take 27%, the checks with their holds 21%, and reads 9%.
+
+**Not built: fewer validations.** A cache could wait 500 µs between validations while the volume has mutations. In the render mix that adds 250 µs to 99 calls, and saves 100 µs of one.
+
+With `--disk directory`, other processes' events elsewhere on the file system made validations spin for the watch's lock, which was 10% of all nelfs processes' time in a local farm. An export with its own file system has none.
+
 ## Not verified
 
 No kernel here has SELinux. Its status page was replaced by a file in the test. None can fold case either.
