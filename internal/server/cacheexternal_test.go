@@ -14,9 +14,17 @@ import (
 	"nelmark.example/nelfs/internal/storage/fill"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/storage/treewatch"
+	"nelmark.example/nelfs/internal/sys/mounttable"
 	"nelmark.example/nelfs/internal/wire/cachewire"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
+
+// watchMountTable precedes the start of a fixture.
+func watchMountTable(t *testing.T) {
+	originalPath := fill.MountTablePath
+	t.Cleanup(func() { fill.MountTablePath = originalPath })
+	fill.MountTablePath = mounttable.OwnTablePath
+}
 
 func (f *cacheFixture) remountExport(flags uintptr) {
 	require.NoError(f.t, unix.Mount("", filepath.Dir(f.export), "", unix.MS_REMOUNT|unix.MS_BIND|flags, ""))
@@ -31,6 +39,7 @@ func mountTmpfs(t *testing.T, path string) (unmount func()) {
 }
 
 func TestRemountInvalidatesAll(t *testing.T) {
+	watchMountTable(t)
 	f := startCacheFixture(t, "tmpfs")
 	file := f.findFile(filePath)
 	f.remountExport(unix.MS_NOATIME)
@@ -43,6 +52,7 @@ func TestRemountInvalidatesAll(t *testing.T) {
 }
 
 func TestRemountThatIsUndoneInvalidatesItsFills(t *testing.T) {
+	watchMountTable(t)
 	f := startCacheFixture(t, "tmpfs")
 	file := f.findFile(filePath)
 	f.remountExport(unix.MS_NOEXEC)
@@ -55,6 +65,7 @@ func TestRemountThatIsUndoneInvalidatesItsFills(t *testing.T) {
 }
 
 func TestOnlyMountsInsideExportInvalidateAll(t *testing.T) {
+	watchMountTable(t)
 	f := startCacheFixture(t, "ext4")
 	mountTmpfs(t, filepath.Join(f.export, "../elsewhere"))
 	require.Empty(t, f.cache.readChanges(), "a mount outside the export has emptied the caches")

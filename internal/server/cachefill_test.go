@@ -69,6 +69,7 @@ func TestFillOpensOnlyRegularFilesAndDirectories(t *testing.T) {
 }
 
 func TestFillReportsNoexecMount(t *testing.T) {
+	watchMountTable(t)
 	f := startCacheFixture(t, "tmpfs")
 	require.NoError(t, os.Chmod(filepath.Join(f.export, filePath), 0o755))
 	require.EqualValues(t, unix.R_OK|unix.X_OK, f.cache.fillInode(f.findFile(filePath)).PermittedAccess)

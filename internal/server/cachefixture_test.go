@@ -12,10 +12,14 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/storage/fill"
 	"nelmark.example/nelfs/internal/wire/cachewire"
 	"nelmark.example/nelfs/internal/wire/protocol"
 	"nelmark.example/nelfs/internal/wire/rpc"
 )
+
+// Another program changes a test's mount table by removing a mountpoint that the test has inherited. See journal/bugs/caches-ci-1.md.
+func init() { fill.MountTablePath = os.DevNull }
 
 // cacheFixture is a fixture whose volume is always hot, with one scripted cache.
 type cacheFixture struct {

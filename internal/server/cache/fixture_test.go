@@ -18,6 +18,7 @@ import (
 
 	"nelmark.example/nelfs/internal/server"
 	"nelmark.example/nelfs/internal/state/identity"
+	primaryfill "nelmark.example/nelfs/internal/storage/fill"
 	"nelmark.example/nelfs/internal/storage/treewatch"
 	storagevolume "nelmark.example/nelfs/internal/storage/volume"
 	"nelmark.example/nelfs/internal/wire/cachewire"
@@ -25,6 +26,9 @@ import (
 	"nelmark.example/nelfs/internal/wire/protocol"
 	"nelmark.example/nelfs/internal/wire/rpc"
 )
+
+// Another program changes a test's mount table by removing a mountpoint that the test has inherited. See journal/bugs/caches-ci-1.md.
+func init() { primaryfill.MountTablePath = os.DevNull }
 
 const (
 	volumeName  = "volume"

@@ -14,6 +14,9 @@ import (
 // PolicyStatusPath has SELinux's mode, and counts the loads of its policy. It is a variable for tests.
 var PolicyStatusPath = "/sys/fs/selinux/status"
 
+// MountTablePath reports the changes of mounts, each of which repeats or refuses the running fills. It is a variable for tests.
+var MountTablePath = mounttable.OwnTablePath
+
 // externalChanges is the latest that the feed has of what happens outside the server.
 type externalChanges struct {
 	policyStatus *os.File                  // nil without SELinux
@@ -32,8 +35,8 @@ type externalState struct {
 
 // Initialize must precede the first use of f, and Close must follow the last.
 func (f *Filler) Initialize() {
-	f.external.policyStatus, _ = os.Open(PolicyStatusPath) // nil after an error
-	f.external.mounts, _ = mounttable.NewChangeCounter()   // nil after an error
+	f.external.policyStatus, _ = os.Open(PolicyStatusPath)             // nil after an error
+	f.external.mounts, _ = mounttable.NewChangeCounter(MountTablePath) // nil after an error
 	f.external.recorded.Store(new(f.readExternalState()))
 	f.external.mountDescription, _ = f.Tree.RefreshMount() // after an error, the next one differs
 	f.Watch.SetListener(func(file unix.FileHandle) {

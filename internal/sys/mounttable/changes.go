@@ -13,9 +13,9 @@ type ChangeCounter struct {
 	count   uint64
 }
 
-// NewChangeCounter returns a ChangeCounter that the caller must close.
-func NewChangeCounter() (*ChangeCounter, error) {
-	watcher, err := openWatcher(tablePath)
+// NewChangeCounter returns a ChangeCounter of the table at path, which the caller must close.
+func NewChangeCounter(path string) (*ChangeCounter, error) {
+	watcher, err := openWatcher(path)
 	if err != nil {
 		return nil, err
 	}

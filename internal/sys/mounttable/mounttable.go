@@ -11,7 +11,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const tablePath = "/proc/self/mountinfo"
+// OwnTablePath has the mounts of this process.
+const OwnTablePath = "/proc/self/mountinfo"
 
 // Mount is one line of mountinfo; see proc_pid_mountinfo(5).
 type Mount struct {
@@ -33,7 +34,7 @@ func unescape(field string) string {
 }
 
 // Read returns all mounts of this process.
-func Read() (Table, error) { return readTable(tablePath) }
+func Read() (Table, error) { return readTable(OwnTablePath) }
 
 // ReadThread returns the mounts that the thread with that ID sees.
 func ReadThread(id int) (Table, error) { return readTable(getThreadTablePath(id)) }

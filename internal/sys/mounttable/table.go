@@ -32,7 +32,7 @@ func (t Table) Locate(path string) (_ Mount, innerPath string, _ error) {
 	}
 	index := slices.IndexFunc(t, func(mount Mount) bool { return uint64(mount.ID) == status.Mnt_id })
 	if index < 0 {
-		return Mount{}, "", fmt.Errorf("%s is on no mount in %s", path, tablePath)
+		return Mount{}, "", fmt.Errorf("%s is on no mount in %s", path, OwnTablePath)
 	}
 	return t[index], filepath.Join(t[index].Root, strings.TrimPrefix(path, t[index].Path)), nil
 }

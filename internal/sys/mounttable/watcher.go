@@ -105,7 +105,7 @@ func GetOwnRestrictions(threadID int, device uint64, mountID int) Restrictions {
 	defer own.mu.Unlock()
 	if own.watcher == nil {
 		var err error
-		if own.watcher, err = openWatcher(tablePath); err != nil {
+		if own.watcher, err = openWatcher(OwnTablePath); err != nil {
 			return Opaque
 		}
 	}
