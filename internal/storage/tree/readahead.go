@@ -12,7 +12,7 @@ import (
 // ext4 reads a directory one block at a time, in the order of its hash. Those blocks are in the page cache of the block device, so a few
 // large reads of the device replace thousands of random ones. See journal/directory-offsets.md.
 const (
-	maxReadAheadSize, maxReadAheadCount = 256 << 10, 16 // of one read; of running ones
+	maxReadAheadSize, maxReadAheadCount = 1 << 20, 16 // of one read; of running ones
 	// maxReadAheadGap bytes between two extents take less time to read than a seek.
 	maxReadAheadGap = 64 << 10
 )
