@@ -4,23 +4,18 @@ package scale_test
 
 import (
 	"bufio"
-	"encoding/binary"
-	"errors"
 	"fmt"
-	"io"
 	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
-	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/dev/loadgen"
-	"nelmark.example/nelfs/internal/wire/protocol"
 	"nelmark.example/nelfs/test/testcluster"
 )
 
@@ -31,13 +26,27 @@ NFSv4 { Graceless = true; Only_Numeric_Owners = true; RecoveryRoot = %q; }
 EXPORT { Export_Id = 1; Path = %q; Pseudo = /; Access_Type = RW; SecType = sys; Attr_Expiration_Time = %d; FSAL { Name = VFS; } }
 `
 
-// TestStatsAgainstGanesha makes the same whole-path stats on the same tree with
+// comparedMixes are the load generator's without their mutations, since NFSv4 creates a file only with open state.
+var comparedMixes = []struct {
+	name string
+	mix  loadgen.Mix
+}{
+	{"stat", loadgen.Mixes["stat"]},
+	{"render", loadgen.Mix{Stat: 66, Access: 20, Read: 14}},
+	{"build", loadgen.Mix{FailedOpen: 70, Open: 8, Stat: 11, Read: 11}},
+}
+
+// TestReadsAgainstGanesha makes the same whole-path calls on the same tree with
 // nelfs and with NFS-Ganesha, which needs the packages nfs-ganesha and nfs-ganesha-vfs.
-func TestStatsAgainstGanesha(t *testing.T) {
-	tree, mix := newWorkingSet(), loadgen.Mixes["stat"]
+func TestReadsAgainstGanesha(t *testing.T) {
+	tree := newWorkingSet()
 	h := startHarness(t, tree)
-	fleet := h.connectFleet(tree, getClientCount(), nil)
-	h.measureLoad("nelfs", fleet, h.startClosedLoop(fleet, mix, 1))
+	measureMixes := func(server string, pid int, fleet *loadgen.Fleet) {
+		for _, compared := range comparedMixes {
+			h.measureProcess(pid, server+", "+compared.name, fleet, h.startClosedLoop(fleet, compared.mix, 1))
+		}
+	}
+	measureMixes("nelfs", h.GetPID(serverNode), h.connectFleet(tree, getClientCount(), nil))
 	var serverCPUs unix.CPUSet
 	require.NoError(t, unix.SchedGetaffinity(h.GetPID(serverNode), &serverCPUs))
 	h.deadCount.Store(int64(h.sessionCount))
@@ -51,11 +60,11 @@ func TestStatsAgainstGanesha(t *testing.T) {
 			for range getClientCount() {
 				socket, err := net.Dial("tcp", address)
 				require.NoError(t, err)
-				sessions = append(sessions, &nfsSession{socket: socket, input: bufio.NewReader(socket)})
+				sessions = append(sessions, &nfsSession{socket: socket, input: bufio.NewReaderSize(socket, 2*tree.DataSize)})
 			}
 			peer, err := loadgen.NewFleet(tree, sessions)
 			require.NoError(t, err)
-			h.measureProcess(pid, t.Name(), peer, h.startClosedLoop(peer, mix, 1))
+			measureMixes("Ganesha", pid, peer)
 		})
 	}
 }
@@ -82,73 +91,3 @@ func (h *harness) startGanesha(t *testing.T, expirationSeconds int) (pid int, ad
 	})
 	return command.Process.Pid, listener.Addr().String()
 }
-
-// nfsSession sends a lookup or mkdir as one NFSv4.0 COMPOUND (RFC 7530), without TLS.
-type nfsSession struct {
-	mutex  sync.Mutex
-	socket net.Conn
-	input  *bufio.Reader
-	xid    uint32
-}
-
-func appendWords(buffer []byte, words ...uint32) []byte {
-	for _, word := range words {
-		buffer = binary.BigEndian.AppendUint32(buffer, word)
-	}
-	return buffer
-}
-
-func appendName(buffer []byte, name string) []byte {
-	return append(append(appendWords(buffer, uint32(len(name))), name...), make([]byte, -len(name)&3)...)
-}
-
-func (s *nfsSession) encodeRequest(request *protocol.Request) []byte {
-	const opCreate, opGetAttributes, opLookup, opPutRoot, typeDirectory, lastFragment = 6, 9, 15, 24, 2, 1 << 31
-	// What stat needs: type, size, fileid; mode, numlinks, owner, owner_group, rawdev, space_used and three times.
-	const firstMask, secondMask = 1<<1 | 1<<4 | 1<<20, 1<<1 | 1<<3 | 1<<4 | 1<<5 | 1<<9 | 1<<13 | 1<<15 | 1<<20 | 1<<21
-	s.xid++
-	message := appendWords(make([]byte, 4, 512), s.xid, 0, 2, 100003, 4, 1)                // a call of COMPOUND
-	message = appendWords(message, 1, 20, 0, 0, request.Caller.UID, request.Caller.GID, 0) // AUTH_SYS
-	message = appendWords(message, 0, 0, 0, 0)                                             // no verifier or tag; minor version 0
-	if path := request.Target.Path; request.Op == protocol.OpMakeNode {
-		message = appendWords(appendName(appendWords(message, 2, opPutRoot, opCreate, typeDirectory), path), 0, 0)
-	} else {
-		message = appendWords(message, uint32(strings.Count(path, "/")+3), opPutRoot)
-		for name := range strings.SplitSeq(path, "/") {
-			message = appendName(appendWords(message, opLookup), name)
-		}
-		message = appendWords(message, opGetAttributes, 2, firstMask, secondMask)
-	}
-	binary.BigEndian.PutUint32(message, lastFragment|uint32(len(message)-4))
-	return message
-}
-
-func (s *nfsSession) Call(request *protocol.Request) (*protocol.Reply, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	var header [4]byte
-	_, writeErr := s.socket.Write(s.encodeRequest(request))
-	_, headerErr := io.ReadFull(s.input, header[:])
-	message := make([]byte, binary.BigEndian.Uint32(header[:])&^(1<<31))
-	_, bodyErr := io.ReadFull(s.input, message)
-	if err := errors.Join(writeErr, headerErr, bodyErr); err != nil {
-		return nil, err
-	}
-	// Six words of RPC; the status, tag and count; and two words for each operation.
-	getWord := func(index int) uint32 { return binary.BigEndian.Uint32(message[4*index:]) }
-	reply := &protocol.Reply{Errno: unix.Errno(getWord(6))}
-	if reply.Errno == 0 && request.Op == protocol.OpLookup {
-		mask := 9 + 2*int(getWord(8))
-		values := mask + 2 + int(getWord(mask))
-		attributes := protocol.Attributes{Size: binary.BigEndian.Uint64(message[4*(values+1):])}
-		if getWord(values) == 1 { // NF4REG
-			attributes.Mode = unix.S_IFREG
-		}
-		reply.Entries = []protocol.Entry{{Attributes: attributes}}
-	}
-	return reply, nil
-}
-
-func (s *nfsSession) Release(protocol.FileID, protocol.HoldSet) {}
-
-func (s *nfsSession) Close() { _ = s.socket.Close() }
