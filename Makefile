@@ -136,8 +136,8 @@ lint: $(LINTER)
 	$(LINTER) run --allow-parallel-runners
 	$(MAKE) -C preload lint
 	$(MAKE) -C internal/mount/annotation lint
-	shellcheck .ci/run scripts/* packaging/build packaging/postinstall packaging/preremove test/reproductions/*.sh
-	cd test/reproductions && /usr/bin/flake8 .
+	shellcheck .ci/run scripts/* packaging/build packaging/postinstall packaging/preremove test/reproductions/*.sh test/peers/start-peer
+	cd test/reproductions && /usr/bin/flake8 . ../peers
 
 $(LINTER):
 	GOBIN=$(abspath $(@D)) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(LINTER_VERSION)
