@@ -113,6 +113,7 @@ func TestRefusalsNameCauseAndRemedy(t *testing.T) {
 	for _, c := range []struct{ source, option, expected string }{
 		{"server:/vol0", "rw", `expected "nelfs:/"`},
 		{"nelfs:/vol", "rw", `no volume is at "/vol"; correct the source to one within ["/vol0" "/vol1"]`},
+		{"nelfs:/.snapshots/vol0/absent", "rw", `no snapshot is at "/.snapshots/vol0/absent"`},
 		{"nelfs:/", "timeo=600", `unknown option "timeo=600"; use hard, soft, ro`},
 		{"nelfs:/", "config=/absent.toml", "nelfs join"},
 		{"nelfs:/", "log=/absent/log", "-o log=FILE"},

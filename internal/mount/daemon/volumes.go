@@ -48,7 +48,9 @@ func selectVolumes(clusterMap config.ClusterMap, namespacePath string) (paths ma
 		}
 		known = append(known, route.Path)
 	}
-	if len(paths) == 0 && namespacePath != "/" {
+	if _, isSnapshotPath := findRelativePath(config.SnapshotRoot, namespacePath); len(paths) == 0 && isSnapshotPath {
+		err = fmt.Errorf("no snapshot is at %q; correct the source to nelfs:%s/VOLUME/NAME with a name from `nelfs snapshot list VOLUME`, or mount nelfs:/, which has them all", namespacePath, config.SnapshotRoot)
+	} else if len(paths) == 0 && namespacePath != "/" {
 		slices.Sort(known)
 		err = fmt.Errorf("no volume is at %q; correct the source to one within %q, add the volume with `nelfs volume add`, or allow this host with `nelfs export set`", namespacePath, known)
 	}
