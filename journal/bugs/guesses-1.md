@@ -1,0 +1,25 @@
+# guesses-1: a rename checks the search permission of its target
+
+State: open
+
+## Found by
+
+A comparison of calls on random paths with `..` against a local directory. 06d6d31 has it too.
+
+## Symptom
+
+`rename("lib/../old", "backup/lib")` gives `EACCES` if the empty directory `backup/lib` has the mode 0600. A local disk replaces it.
+
+## Cause
+
+The kernel looks up a rename's final names outside any walk, so `guessWalks` locates them by name. It finds `lib` in the source's path, where `..` follows, and checks the search permission. That denial becomes the answer to the lookup.
+
+## Test
+
+`rename_checks_search_of_final_name.py` is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Permissions and identity | error or delay | A `rename` replaces a directory that the caller cannot search, whose name precedes `..` in the source path | `EACCES` | Paths without `..` |
