@@ -215,7 +215,7 @@ func (c *connection) connect(hello *protocol.Hello) (err error) {
 	case !protocol.IsSupportedVersion(hello.Version):
 		return fmt.Errorf("the client has protocol version %d and the server %d; upgrade the older one", hello.Version, protocol.Version)
 	case c.volume == nil:
-		return fmt.Errorf("this server has no volume %q; check the cluster map", hello.Volume)
+		return fmt.Errorf("this server has no volume %q; unless the server is stopping, check the cluster map", hello.Volume)
 	case c.volume.openErr != nil:
 		return c.volume.openErr
 	}
