@@ -44,6 +44,18 @@ func (f directFile) Sync() error {
 	return nil
 }
 
+// writeThrough makes data durable at offset with one system call. It may leave earlier writes in the device's cache.
+func (f directFile) writeThrough(data []byte, offset int64) error {
+	size, err := unix.Pwritev2(int(f.Fd()), [][]byte{data}, offset, unix.RWF_DSYNC)
+	if err == nil && size != len(data) {
+		err = io.ErrShortWrite
+	}
+	if err != nil {
+		return &fs.PathError{Op: "pwritev2", Path: f.Name(), Err: err}
+	}
+	return nil
+}
+
 // OpenFile opens an existing file, and is the default for Options.OpenFile.
 // It bypasses the page cache, which after a failed flush can hold clean pages
 // that never reached the disk.
@@ -139,6 +151,9 @@ func (f *files) writeBatch(payloads [][]byte, start Position) error {
 		if frame = fillSectors(blocks, parity[:], frame); len(frame) == 0 {
 			blocks = append(blocks, parity[:]...)
 			f.sealSectors(blocks, position, id)
+			if direct, isDirect := f.ring.(directFile); isDirect && position == start && position%f.ringSize+uint64(len(blocks)) <= f.ringSize {
+				return direct.writeThrough(blocks, int64(blockSize+position%f.ringSize))
+			}
 			return f.writeRingDurably(blocks, position)
 		}
 		f.sealSectors(blocks, position, id)
