@@ -10,7 +10,7 @@ import (
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/storage/wal"
-	"nelmark.example/nelfs/internal/sys/spin"
+	"nelmark.example/nelfs/internal/sys/sharedcall"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -29,9 +29,9 @@ type Marker struct {
 	Path string
 	File *tree.File
 
-	requested atomic.Uint64 // the highest position that Advance has got
-	mu        spin.Mutex    // orders the system calls
-	stored    atomic.Uint64 // written under mu, after the system call
+	requested atomic.Uint64   // the highest position that Advance has got
+	gate      sharedcall.Gate // orders the system calls
+	stored    atomic.Uint64   // written inside gate, after the system call
 }
 
 // OpenMarker opens or creates the Marker in stateDirectory.
@@ -56,14 +56,10 @@ func (m *Marker) Advance(position wal.Position) error {
 	for requested := m.requested.Load(); requested < position && !m.requested.CompareAndSwap(requested, position); {
 		requested = m.requested.Load()
 	}
-	if position < m.stored.Load() {
+	if !m.gate.Enter(func() bool { return position < m.stored.Load() }) {
 		return nil
 	}
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if position < m.stored.Load() {
-		return nil
-	}
+	defer m.gate.Leave()
 	position = m.requested.Load()
 	err := m.File.SetTimes(record.TimeOmitted, protocol.Timestamp{Seconds: int64(position % markerModulus)})
 	if err == nil {

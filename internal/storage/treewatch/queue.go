@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/state/identity"
+	"nelmark.example/nelfs/internal/sys/sharedcall"
 	"nelmark.example/nelfs/internal/sys/spin"
 )
 
@@ -36,8 +37,9 @@ type eventQueue struct {
 	device uint64
 	// isDraining is set from before an event leaves the kernel until it has been handled.
 	isDraining, isClosed atomic.Bool
-	// drainCount grows, under mu, before a drain reads its first event.
-	drainCount atomic.Uint64
+	// drainCount grows, under mu, before a drain reads its first event. finishedCount follows it once that drain has ended.
+	drainCount, finishedCount atomic.Uint64
+	gate                      sharedcall.Gate // entered before mu
 
 	mu                spin.Mutex
 	watches           []*Watch
@@ -113,13 +115,13 @@ func (q *eventQueue) drain() {
 	if !hasEvents && !q.isDraining.Load() {
 		return
 	}
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	// The running drain has ended, or a whole later one. Starting another would make the next callers wait in turn.
-	if !hasEvents || q.drainCount.Load() != drainCount {
+	if !q.gate.Enter(func() bool { return q.finishedCount.Load() > drainCount }) { // a whole later drain has ended
 		return
 	}
-	q.drainCount.Add(1)
+	defer q.gate.Leave()
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	defer q.finishedCount.Store(q.drainCount.Add(1))
 	q.isDraining.Store(true)
 	defer q.isDraining.Store(false)
 	q.readEventsLocked()
