@@ -94,7 +94,7 @@ func (t *transfer) startSplitWrite(first *protocol.Request) fuse.Status {
 	memory, recycle := allocateWriteBuffer(size)
 	defer recycle()
 	whole := *first
-	whole.Data = u.Thread.Gather(memory, buffer.Regions...)
+	whole.Data = u.Thread.GatherBuffer(memory, buffer)
 	if isFirstFragment && len(whole.Data) >= len(first.Data) && !bytes.HasPrefix(whole.Data, first.Data) && t.hasCertainBuffer() {
 		copy(whole.Data, first.Data) // another thread or process is changing the buffer
 	}
