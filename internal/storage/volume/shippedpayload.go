@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -27,13 +28,26 @@ import (
 // and they may run beside Receive. An error has stopped the standby.
 type PayloadWriter struct {
 	standby *Standby
-	written deferral.UnloggedFiles
 	// appliedPosition is in the primary's log. The durable marker has passed every record before it.
 	appliedPosition wal.Position
 }
 
+// shippedPayloads is the unsynced payloads of all PayloadWriters of a standby. Separate syncs would each fill the disk's queue,
+// ahead of the log's writes (journal/unlogged-payloads.md).
+type shippedPayloads struct {
+	// mu is held during a sync, until its failure has stopped the standby. It is taken with no other lock.
+	mu          sync.Mutex
+	writerCount int
+	files       deferral.UnloggedFiles
+}
+
 // NewPayloadWriter returns a writer that must be closed before the standby is promoted or copied to.
-func (s *Standby) NewPayloadWriter() *PayloadWriter { return &PayloadWriter{standby: s} }
+func (s *Standby) NewPayloadWriter() *PayloadWriter {
+	s.payloads.mu.Lock()
+	defer s.payloads.mu.Unlock()
+	s.payloads.writerCount++
+	return &PayloadWriter{standby: s}
+}
 
 // Write leaves the payload in the page cache.
 func (w *PayloadWriter) Write(payload *mirroring.Payload) error {
@@ -51,7 +65,7 @@ func (w *PayloadWriter) Write(payload *mirroring.Payload) error {
 		return err
 	})
 	if err == nil {
-		err = cmp.Or(w.written.Add(file, tree.Extent{Start: payload.Offset, End: payload.Offset + uint64(len(payload.Data))}), v.lifecycle.RunFailpoint("payload-written"))
+		err = cmp.Or(w.standby.payloads.files.Add(file, tree.Extent{Start: payload.Offset, End: payload.Offset + uint64(len(payload.Data))}), v.lifecycle.RunFailpoint("payload-written"))
 	}
 	if err != nil {
 		return v.lifecycle.Fail(err)
@@ -106,16 +120,23 @@ func (w *PayloadWriter) waitForRecord(position wal.Position) error {
 	return v.lifecycle.Err()
 }
 
-// Sync makes this writer's payloads durable.
+// Sync makes the payloads that all writers have written so far durable.
 func (w *PayloadWriter) Sync() error {
-	v := w.standby.volume
-	if err := w.written.SyncAll(v.lifecycle); err != nil {
+	v, payloads := w.standby.volume, &w.standby.payloads
+	payloads.mu.Lock()
+	defer payloads.mu.Unlock()
+	if err := payloads.files.SyncAll(v.lifecycle); err != nil {
 		return v.lifecycle.Fail(err)
 	}
 	return v.lifecycle.Err()
 }
 
-// Close releases the files that have not been synced.
+// Close of the last writer releases the files that have not been synced.
 func (w *PayloadWriter) Close() {
-	w.written.CloseAll()
+	payloads := &w.standby.payloads
+	payloads.mu.Lock()
+	defer payloads.mu.Unlock()
+	if payloads.writerCount--; payloads.writerCount == 0 {
+		payloads.files.CloseAll()
+	}
 }

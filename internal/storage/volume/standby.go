@@ -49,6 +49,7 @@ type Standby struct {
 	openExportPath string
 	// appendOnlyMu is held while a PayloadWriter clears an append-only flag. It is taken with no other lock.
 	appendOnlyMu sync.Mutex
+	payloads     shippedPayloads
 }
 
 type queuedBatch struct {
