@@ -44,7 +44,8 @@ func (f directFile) Sync() error {
 	return nil
 }
 
-// writeThrough makes data durable at offset with one system call. It may leave earlier writes in the device's cache.
+// writeThrough makes data durable at offset with one system call. On a device with FUA it flushes no
+// cache (iomap_dio_can_use_fua in Linux), so unlike Sync it does not cover earlier writes.
 func (f directFile) writeThrough(data []byte, offset int64) error {
 	size, err := unix.Pwritev2(int(f.Fd()), [][]byte{data}, offset, unix.RWF_DSYNC)
 	if err == nil && size != len(data) {
@@ -151,8 +152,9 @@ func (f *files) writeBatch(payloads [][]byte, start Position) error {
 		if frame = fillSectors(blocks, parity[:], frame); len(frame) == 0 {
 			blocks = append(blocks, parity[:]...)
 			f.sealSectors(blocks, position, id)
-			if direct, isDirect := f.ring.(directFile); isDirect && position == start && position%f.ringSize+uint64(len(blocks)) <= f.ringSize {
-				return direct.writeThrough(blocks, int64(blockSize+position%f.ringSize))
+			offset := position % f.ringSize
+			if direct, isDirect := f.ring.(directFile); isDirect && position == start && offset+uint64(len(blocks)) <= f.ringSize {
+				return direct.writeThrough(blocks, int64(blockSize+offset)) // this write is the whole batch
 			}
 			return f.writeRingDurably(blocks, position)
 		}
