@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+
+	_ "nelmark.example/nelfs/internal/sys/stoptimer"
 )
 
 func TestExecutionsDoNotOverlapAndCoverEveryCaller(t *testing.T) {
