@@ -27,6 +27,9 @@ type Mount struct {
 var escapePattern = regexp.MustCompile(`\\[0-7]{3}`)
 
 func unescape(field string) string {
+	if !strings.Contains(field, `\`) {
+		return field
+	}
 	return escapePattern.ReplaceAllStringFunc(field, func(escape string) string {
 		value, _ := strconv.ParseUint(escape[1:], 8, 8)
 		return string([]byte{byte(value)})
@@ -48,18 +51,33 @@ func readTable(path string) (Table, error) {
 	}
 	var mounts []Mount
 	for line := range strings.Lines(string(content)) {
-		var mount Mount
-		var major, minor uint32
-		first, second, _ := strings.Cut(strings.TrimSuffix(line, "\n"), " - ")
-		fields, superblockFields := strings.Split(first, " "), strings.Split(second, " ")
-		_, err := fmt.Sscanf(first, "%d %d %d:%d", &mount.ID, &mount.ParentID, &major, &minor)
-		if err != nil || len(fields) < 6 || len(superblockFields) < 3 {
+		mount, ok := parseMount(strings.TrimSuffix(line, "\n"))
+		if !ok {
 			return nil, fmt.Errorf("%s has the malformed line %q", path, line)
 		}
-		mount.Device, mount.Type = unix.Mkdev(major, minor), superblockFields[0]
-		mount.Options = strings.Split(fields[5]+","+superblockFields[2], ",")
-		mount.Root, mount.Path, mount.Source = unescape(fields[3]), unescape(fields[4]), unescape(superblockFields[1])
 		mounts = append(mounts, mount)
 	}
 	return mounts, nil
+}
+
+// parseMount avoids fmt.Sscanf, since a request of the library waits for the whole table after each change.
+func parseMount(line string) (_ Mount, ok bool) {
+	first, second, _ := strings.Cut(line, " - ")
+	fields, superblockFields := strings.Split(first, " "), strings.Split(second, " ")
+	if len(fields) < 6 || len(superblockFields) < 3 {
+		return Mount{}, false
+	}
+	major, minor, _ := strings.Cut(fields[2], ":")
+	var numbers [4]int
+	for index, text := range [...]string{fields[0], fields[1], major, minor} {
+		var err error
+		if numbers[index], err = strconv.Atoi(text); err != nil {
+			return Mount{}, false
+		}
+	}
+	return Mount{
+		ID: numbers[0], ParentID: numbers[1], Device: unix.Mkdev(uint32(numbers[2]), uint32(numbers[3])),
+		Root: unescape(fields[3]), Path: unescape(fields[4]), Type: superblockFields[0], Source: unescape(superblockFields[1]),
+		Options: strings.Split(fields[5]+","+superblockFields[2], ","),
+	}, true
 }
