@@ -20,7 +20,8 @@ const (
 	WorkerBusy     = uint32(wakeupWorkerStateWORKER_BUSY)     // or absent
 	WorkerSleeping = uint32(wakeupWorkerStateWORKER_SLEEPING) // on its ring
 	WorkerYielding = uint32(wakeupWorkerStateWORKER_YIELDING) // it has replied, and runs again as soon as nothing else can
-	WorkerAssigned = uint32(wakeupWorkerStateWORKER_ASSIGNED) // a request has changed one of the previous two states to this
+	WorkerReplying = uint32(wakeupWorkerStateWORKER_REPLYING) // on a shared CPU: it has the default policy, and the caller may preempt it
+	WorkerAssigned = uint32(wakeupWorkerStateWORKER_ASSIGNED) // a request has changed one of the previous three states to this
 )
 
 // The limits of a Waker.

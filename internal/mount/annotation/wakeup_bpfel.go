@@ -48,7 +48,8 @@ const (
 	wakeupWorkerStateWORKER_BUSY     wakeupWorkerState = 0
 	wakeupWorkerStateWORKER_SLEEPING wakeupWorkerState = 1
 	wakeupWorkerStateWORKER_YIELDING wakeupWorkerState = 2
-	wakeupWorkerStateWORKER_ASSIGNED wakeupWorkerState = 3
+	wakeupWorkerStateWORKER_REPLYING wakeupWorkerState = 3
+	wakeupWorkerStateWORKER_ASSIGNED wakeupWorkerState = 4
 )
 
 // Names of all BPF objects in the ELF.

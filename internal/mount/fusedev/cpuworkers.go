@@ -52,7 +52,7 @@ func startWorkerUnlessFree(workers []*cpuWorker) {
 		case w.isStarted.CompareAndSwap(false, true):
 			go w.run()
 			return
-		case w.thread.Load() == nil, w.State.Load() == annotation.WorkerSleeping:
+		case w.thread.Load() == nil, w.State.Load() == annotation.WorkerSleeping, w.State.Load() == annotation.WorkerReplying:
 			return
 		}
 	}
@@ -88,8 +88,8 @@ func (w *cpuWorker) run() {
 	w.thread.Store(thread)
 	var c *Connection
 	reply := func(message []byte) error {
-		if w.IsCPUShared.Load() != 0 { // the caller may preempt this thread, and send its next request
-			w.State.Store(annotation.WorkerSleeping)
+		if w.IsCPUShared.Load() != 0 { // the caller may preempt this thread, and then needs no signal for its next request
+			w.State.Store(annotation.WorkerReplying)
 		}
 		return c.useDevice(func(descriptor int) error {
 			return thread.WriteAndYield(descriptor, message, &w.State, annotation.WorkerYielding)

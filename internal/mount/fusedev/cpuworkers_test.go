@@ -140,6 +140,7 @@ func TestConnectionWithoutFreeWorkersIsLeftToItsReaders(t *testing.T) {
 		for _, w := range workers {
 			w.State.CompareAndSwap(annotation.WorkerSleeping, annotation.WorkerBusy)
 			w.State.CompareAndSwap(annotation.WorkerYielding, annotation.WorkerBusy)
+			w.State.CompareAndSwap(annotation.WorkerReplying, annotation.WorkerBusy)
 		}
 		return fs.connection.dispatch.backoffDeadline.Load() != 0
 	})

@@ -13,7 +13,8 @@ enum worker_state {
     WORKER_BUSY,     // or absent
     WORKER_SLEEPING, // on its ring
     WORKER_YIELDING, // it has replied, and runs again as soon as nothing else can
-    WORKER_ASSIGNED, // a request has changed one of the previous two states to this
+    WORKER_REPLYING, // on a shared CPU: it has the default policy, and the caller may preempt it
+    WORKER_ASSIGNED, // a request has changed one of the previous three states to this
 };
 
 // The program writes the other fields after state, in the caller. They are complete once the request is queued.
@@ -84,8 +85,9 @@ static __always_inline void signal_before_sleep(struct dispatch_state *shared, _
         signal_ring(get_ring_index(cpu, bit_index));
 }
 
-// is_cpu_shared is for the current CPU. Without CONFIG_FAIR_GROUP_SCHED it cannot reach the run queue.
-static __always_inline __u32 is_cpu_shared(void) {
+// is_cpu_shared reports whether the current CPU has more than own_count runnable threads without the idle policy.
+// Without CONFIG_FAIR_GROUP_SCHED it cannot reach the run queue.
+static __always_inline __u32 is_cpu_shared(__u32 own_count) {
     const struct task_struct *task = bpf_get_current_task_btf();
     if (!bpf_core_field_exists(task->se.cfs_rq))
         return 1;
@@ -94,9 +96,10 @@ static __always_inline __u32 is_cpu_shared(void) {
     const struct cfs_rq___6_12 *old_queue = (const void *)queue;
     __u32 idle_count = bpf_core_field_exists(queue->h_nr_idle) ? queue->h_nr_idle : old_queue->idle_h_nr_running;
     if (bpf_core_field_exists(queue->h_nr_runnable))
-        return queue->h_nr_runnable > idle_count + 1;
+        return queue->h_nr_runnable > idle_count + own_count;
     __u32 delayed_count = bpf_core_field_exists(old_queue->h_nr_delayed) ? old_queue->h_nr_delayed : 0;
-    return !bpf_core_field_exists(old_queue->h_nr_running) || old_queue->h_nr_running > idle_count + delayed_count + 1;
+    return !bpf_core_field_exists(old_queue->h_nr_running) ||
+           old_queue->h_nr_running > idle_count + delayed_count + own_count;
 }
 
 // claim_worker returns the index of a worker that had expected_state, or WORKERS_PER_CPU.
@@ -132,9 +135,11 @@ int wake_worker(const struct fuse_req *const *arguments) {
         shared->caller_cpus[thread_id % CALLER_COUNT] = (__u16)cpu;
 
     struct worker *workers = shared->cpus[cpu].workers;
-    __u32 is_shared = is_cpu_shared();
+    __u32 index = claim_worker(workers, WORKER_REPLYING);
+    __u32 is_shared = is_cpu_shared(index < WORKERS_PER_CPU ? 2 : 1);
     // A yielding worker has the idle policy, and would wait for the other thread.
-    __u32 index = is_shared ? WORKERS_PER_CPU : claim_worker(workers, WORKER_YIELDING);
+    if (index == WORKERS_PER_CPU && !is_shared)
+        index = claim_worker(workers, WORKER_YIELDING);
     int is_sleeping = index == WORKERS_PER_CPU;
     if (is_sleeping)
         index = claim_worker(workers, WORKER_SLEEPING);
