@@ -145,6 +145,17 @@ func TestNameServiceOutputIsValidated(t *testing.T) {
 	require.ErrorContains(t, err, "offline")
 }
 
+// A late writer stands for a reader that is late, as on a busy server.
+func TestLookupReadsItsOutputUntilItsDeadline(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+	defer cancel()
+	_, err := runLookupCommand(ctx, "sh", "-c", "while echo partial; do sleep 0.01; done 2>&- &")
+	require.Error(t, err)
+	output, err := runLookupCommand(t.Context(), "sh", "-c", "(sleep 1.5; echo entry) &")
+	require.NoError(t, err)
+	require.Equal(t, "entry\n", output)
+}
+
 // getent prints no group, and exits with 0, if the directory becomes unreachable after the user's entry was read.
 func TestOneAnswerWithoutGroupsTakesNoGroupAway(t *testing.T) {
 	for _, faultyLookup := range []int32{1, 2} { // the first lookup, and a renewal

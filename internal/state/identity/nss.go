@@ -1,9 +1,12 @@
 package identity
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os/exec"
 	"slices"
 	"strconv"
@@ -36,17 +39,38 @@ func (n NameService) getEntry(ctx context.Context, database, key string) (string
 func runLookupCommand(ctx context.Context, arguments ...string) (string, error) {
 	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
 	command.Env = append(command.Environ(), "LC_ALL=C", "SSS_NSS_USE_MEMCACHE=NO")
-	command.WaitDelay = time.Second // A wrapper's children may keep the pipe open.
-	output, err := command.Output()
+	var messages bytes.Buffer
+	command.Stderr, command.WaitDelay = &messages, time.Second // A wrapper's children may keep the pipe open.
+	output, err := readOutput(ctx, command)
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() == 2 {
 		err = ErrNotFound
 	} else if ok {
-		err = fmt.Errorf("%w: %.200q", err, exit.Stderr)
+		err = fmt.Errorf("%w: %.200q", err, messages.Bytes())
 	}
 	if err != nil {
 		return "", fmt.Errorf("%q: %w", arguments, err)
 	}
 	return string(output), nil
+}
+
+// readOutput runs command, and reads its standard output until that or ctx ends.
+// command.Output fails WaitDelay after the exit, which a busy server's reader can outlast.
+func readOutput(ctx context.Context, command *exec.Cmd) ([]byte, error) {
+	pipe, err := command.StdoutPipe()
+	if err != nil {
+		return nil, err
+	}
+	if err := command.Start(); err != nil {
+		return nil, err
+	}
+	defer context.AfterFunc(ctx, func() { _ = pipe.Close() })()
+	output, readErr := io.ReadAll(pipe)
+	if err := command.Wait(); err != nil && !errors.Is(err, exec.ErrWaitDelay) { // that delay cuts only standard error short
+		return nil, err
+	} else if readErr != nil {
+		return nil, cmp.Or(ctx.Err(), readErr)
+	}
+	return output, nil
 }
 
 func (n NameService) getFields(ctx context.Context, database, key string) ([]string, error) {
