@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
+	"math"
 	"os"
 	"os/exec"
 	"strings"
@@ -55,11 +57,18 @@ func (s *Store) checkCommand(directory string) error {
 // program's process group gets SIGTERM: after SIGKILL, a file system could stay frozen.
 func runProgram(ctx context.Context, path string, arguments ...string) (string, error) {
 	const maxMessageSize = 1000
-	var output, messages bytes.Buffer
 	command := exec.Command(path, arguments...)
-	command.Stdout, command.Stderr, command.Dir, command.SysProcAttr = &output, &messages, "/", &unix.SysProcAttr{Setpgid: true}
-	command.WaitDelay = 100 * time.Millisecond // A daemon that it has started may keep the pipes.
 	description := strings.Join(command.Args, " ")
+	// A file is complete at the exit. A daemon that the program has started could keep a pipe open.
+	descriptor, err := unix.MemfdCreate("output", unix.MFD_CLOEXEC)
+	if err != nil {
+		return "", fmt.Errorf("%s: create a file for its output: %w", description, err)
+	}
+	output := os.NewFile(uintptr(descriptor), "output")
+	defer output.Close()
+	var messages bytes.Buffer
+	command.Stdout, command.Stderr, command.Dir, command.SysProcAttr = output, &messages, "/", &unix.SysProcAttr{Setpgid: true}
+	command.WaitDelay = 100 * time.Millisecond // for the pipe of messages
 	if err := command.Start(); err != nil {
 		return "", fmt.Errorf("%s: %w", description, err)
 	}
@@ -75,5 +84,9 @@ func runProgram(ctx context.Context, path string, arguments ...string) (string, 
 			return "", fmt.Errorf("%s: %w: %s", description, err, message[max(len(message)-maxMessageSize, 0):])
 		}
 	}
-	return strings.TrimSpace(output.String()), nil
+	data, err := io.ReadAll(io.NewSectionReader(output, 0, math.MaxInt64))
+	if err != nil {
+		return "", fmt.Errorf("%s: read its output: %w", description, err)
+	}
+	return strings.TrimSpace(string(data)), nil
 }
