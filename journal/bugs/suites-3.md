@@ -8,7 +8,7 @@ State: fixed
 
 ## Symptom
 
-One of 15,240 calls got `EACCES` from a healthy directory. The server logged `exec: WaitDelay expired before I/O complete`.
+One of 15,240 calls got `EACCES` from a healthy directory. The server logged `exec: WaitDelay expired before I/O complete`. Release 06d6d31 has the same code.
 
 ## Cause
 
