@@ -1,6 +1,6 @@
 # guesses-1: a rename checks the search permission of its target
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -14,12 +14,10 @@ A comparison of calls on random paths with `..` against a local directory. 06d6d
 
 The kernel looks up a rename's final names outside any walk, so `guessWalks` locates them by name. It finds `lib` in the source's path, where `..` follows, and checks the search permission. That denial becomes the answer to the lookup.
 
+## Fix
+
+A planned denial now counts only in a call with one path, and only if a dot may follow the name. Any other lookup asks the server again.
+
 ## Test
 
-`rename_checks_search_of_final_name.py` is expected to fail.
-
-## Known issue
-
-| Group | Severity | Trigger | Result | To avoid it |
-|---|---|---|---|---|
-| Permissions and identity | error or delay | A `rename` replaces a directory that the caller cannot search, whose name precedes `..` in the source path | `EACCES` | Paths without `..` |
+`rename_checks_search_of_final_name.py` passes.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# reproduction: bug=guesses-1 set=quick expected=EACCES
+# reproduction: bug=guesses-1 set=quick expected=pass
 """B6: rename gives EACCES if its target is a directory without search permission, whose name precedes ".." in the source's path."""
 import os
 

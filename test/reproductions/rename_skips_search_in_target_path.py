@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# reproduction: bug=guesses-2 set=quick expected=nelfs=renamed
+# reproduction: bug=guesses-2 set=quick expected=pass
 """P4: rename needs no search permission before ".." in a relative target, if that starts with the source's final name."""
 import os
 

@@ -45,7 +45,11 @@ func (u *Upcall) sendLookup(name string) (*protocol.Reply, fuse.Status) {
 			return nil, status
 		}
 	}
-	if reply == nil || u.isDeniedUnderMount(reply) {
+	if reply != nil && u.mayHaveWrongSearchCheck(name, reply) {
+		u.walker.DiscardSteps(&u.getState().plan) // a directory's step has no holds
+		reply = nil
+	}
+	if reply == nil {
 		return u.sendSingleLookup(name)
 	}
 	return u.acceptReply(request, reply)
@@ -273,7 +277,7 @@ func (w *walk) appendSteps(earlier []step, base protocol.FileID) (steps []step, 
 		}
 		return steps, Route{}
 	case w.route.searchesLast(w.count) && reply.Errno == unix.EACCES && last[0].Attributes.IsDirectory():
-		steps[len(steps)-1].reply = protocol.Reply{Errno: unix.EACCES, Entries: last} // see isDeniedUnderMount
+		steps[len(steps)-1].reply = protocol.Reply{Errno: unix.EACCES, Entries: last} // see mayHaveWrongSearchCheck
 		return steps, Route{}
 	}
 

@@ -76,8 +76,16 @@ func (p *Plan) expectTarget(target string) {
 	}
 }
 
-// isDeniedUnderMount reports whether a step denies the search of a directory that a mount covers for
-// the caller. The kernel then searches that mount's root instead.
-func (u *Upcall) isDeniedUnderMount(step *protocol.Reply) bool {
-	return step.Errno == unix.EACCES && len(step.Entries) > 0 && u.isCoveredForCaller(step.GetLastEntry().Node.ID)
+// mayHaveWrongSearchCheck reports whether the planned step for name may have made a check that this lookup does not
+// need, or omitted one. A lookup in one of two paths can equal a step for the other, and a guess can place a final name
+// wrongly. If a mount covers the directory for the caller, the kernel searches that mount's root instead.
+func (u *Upcall) mayHaveWrongSearchCheck(name string, step *protocol.Reply) bool {
+	if len(step.Entries) == 0 || !step.GetLastEntry().Attributes.IsDirectory() {
+		return false
+	}
+	hasTwoPaths := u.GetSystemCall().CountPaths() == 2
+	if step.Errno == unix.EACCES {
+		return hasTwoPaths || !u.mayPrecedeDot(name) || u.isCoveredForCaller(step.GetLastEntry().Node.ID)
+	}
+	return hasTwoPaths && u.mayPrecedeDot(name)
 }
