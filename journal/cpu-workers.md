@@ -266,4 +266,4 @@ A second series, with the later changes to the server, gave geometric means of 0
 | Copy | 932 (885–1,090) | 639 (609–747) | 893 (833–950) | 695 (649–697) |
 | Extract | 738 (731–804) | 485 (459–517) | 711 (679–759) | 490 (464–503) |
 
-The targets of 0.55 and 0.6 are still missed. Through the mount an upcall takes about 24 µs, and the profile above has no part of it that exceeds a third.
+The targets of 0.55 and 0.6 are still missed. Through the mount an upcall takes about 24 µs, and the profile above has no part of it that exceeds a third. [upcall-cost.md](upcall-cost.md) continues from here.

@@ -37,6 +37,15 @@ The target of twice the local time is missed. What remains is the loader's searc
 - This glibc tries about 19 subdirectories of each search directory, with an `open` and a `stat` each. That makes about 120 calls with a path.
 - Each `..` costs a round trip, since the server refuses it and the kernel resolves it without a request. The last directory is `bin/../lib/../lib/../lib`.
 
-The mount now sends `lib/../lib/file` as `lib/file`, and repeats the answer for `lib`. The walk to `file` checks the search permission that `..` needs, and a symlink at `lib` ends the request. One round trip for each call needs a request that carries several paths, in order, on the primary and on the caches. Sending them at the same time would let a call see a later component's state from before an earlier one's. Neither was built.
+The mount now sends `lib/../lib/file` as `lib/file`, and repeats the answer for `lib`. The walk to `file` checks the search permission that `..` needs, and a symlink at `lib` ends the request. One round trip for each call needs a request that carries several paths, in order, on the primary and on the caches. Sending them at the same time would let a call see a later component's state from before an earlier one's.
+
+Later, the call that checks the search before `..` gained a *continuation*: the path that follows. The primary's event loop looks that up too, and reports it only if a component is absent. So it needs no second operation, no hold and no negotiation, and a cache or an older server just ignores it. A start takes 144 round trips instead of 259. Medians of 20 starts on a busy Xeon guest, in three alternating runs:
+
+| | ms |
+|---|---|
+| The local disk | 11.0 to 12.4 |
+| Before | 32.0, 32.1, 34.0 |
+| With [cheaper upcalls](upcall-cost.md) | 30.6, 31.4, 29.6 |
+| And the continuation | 28.1, 26.7, 27.7 |
 
 The kernel forgets a file within 10 s of its last use, and its pages with it. Keeping it longer would keep the server's holds and the page lease too.
