@@ -46,6 +46,7 @@ var cacheServerBugs = []readPathBug{
 	{"entries never expire", "OnlyAbsentNamesOutlast", "if entry == nil || now >= entry.expiry {", "if entry == nil {"},
 	{"a contended key is filled after each change", "ContendedKeyIsForwarded", "&& !v.server.options.RefillsContendedKeys {", "&& false {"},
 	{"a listing outlasts the move of its directory", "NextCallSees/parent_in_a_listing", "v.makeKey(directory.serialNumber, ", "v.makeKey(directory.ID.Inode, "},
+	{"data fills exceed the memory", "ReadsThatExceedTheMemory", " && !c.admitDataFills() {", " && false {"},
 	{"each first read is forwarded", "OnlyOneLargeRead", "existing := v.herds[file]; existing != nil {", "existing := v.herds[file]; false {"},
 	{"each call has a fill of its own", "ShareOneFill", "v.fills[started.fillKey] = started", ""},
 }

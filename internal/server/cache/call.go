@@ -20,6 +20,7 @@ type call struct {
 	handle     protocol.Handle
 	// These count what it has waited for.
 	fillCount, leaderWaitCount int
+	mayFillData                bool  // in its latest computation
 	herd                       *herd // that it leads, or nil
 
 	answer answer

@@ -53,7 +53,7 @@ type computation struct {
 // computeCall passes c on: to the next validation, to a fill, or to the primary.
 func (w *worker) computeCall(c *call) {
 	c.answer.reset()
-	c.outdatesEntry = false
+	c.outdatesEntry, c.mayFillData = false, false
 	attempt := computation{worker: w, call: c, request: &c.request, answer: &c.answer, entries: c.getVolume().entries, now: monotime.Now()}
 	switch attempt.computeAnswer() {
 	case resultComputed:

@@ -90,7 +90,22 @@ func (w *worker) prefetchBlock(c *call, missing *fillRequest) {
 	w.findFillLocked(c, missing)
 }
 
-// findFillLocked starts the fill unless it is running. It returns nil if its key is contended, or the volume has ended.
+// admitDataFills decides once for all blocks of a read. If more data were in flight than the store keeps, the first blocks of
+// each read would be evicted before its last arrive, and the primary would send them again. See journal/bugs/caches-7.md.
+func (c *call) admitDataFills() (isAdmitted bool) {
+	s := c.connection.server
+	c.mayFillData = c.mayFillData || s.fillingSize.Load() < s.store.GetBlobSizeLimit()/4
+	return c.mayFillData
+}
+
+func (k *fillKey) getDataSize() int64 {
+	if k.kind != cachewire.FillData {
+		return 0
+	}
+	return int64(k.length)
+}
+
+// findFillLocked starts the fill unless it is running. It returns nil if its key is contended, the store has no room for it, or the volume has ended.
 func (w *worker) findFillLocked(c *call, missing *fillRequest) *fill {
 	v := c.getVolume()
 	if running := v.fills[missing.fillKey]; running != nil {
@@ -98,6 +113,9 @@ func (w *worker) findFillLocked(c *call, missing *fillRequest) *fill {
 	}
 	now := monotime.Now()
 	if v.contention.isContended(store.HashChange(missing.change), c.isLargeRead(), now) && !v.server.options.RefillsContendedKeys {
+		return nil
+	}
+	if missing.kind == cachewire.FillData && !c.admitDataFills() {
 		return nil
 	}
 	started := &fill{fillRequest: *missing, volume: v, sentAt: now}
@@ -113,6 +131,7 @@ func (w *worker) findFillLocked(c *call, missing *fillRequest) *fill {
 	}
 	w.addUnflushed(stream)
 	v.fillCount.Add(1)
+	v.server.fillingSize.Add(started.getDataSize())
 	v.fills[started.fillKey] = started
 	return started
 }
@@ -123,6 +142,7 @@ func (f *fill) takeWaiters(hasFailed bool) []*call {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	delete(v.fills, f.fillKey)
+	v.server.fillingSize.Add(-f.getDataSize())
 	if hasFailed {
 		v.contention.addInvalidation(store.HashChange(f.change), monotime.Now())
 	}

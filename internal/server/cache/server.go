@@ -78,6 +78,7 @@ type Server struct {
 	loops           *eventloop.Group
 	bulkTokens      chan struct{} // see waitForBulkTurn
 	loopCount       int
+	fillingSize     atomic.Int64  // the bytes of the data fills in flight; see admitDataFills
 	connectionCount atomic.Uint64 // numbers the mounts' connections
 
 	// mu guards these, and orders each addition to goroutines before Close waits for them.

@@ -173,6 +173,29 @@ func TestMemoryIsBounded(t *testing.T) {
 	require.Greater(t, f.readStatistics().HitCount, uint64(16))
 }
 
+func TestReadsThatExceedTheMemoryAreForwardedWithoutFills(t *testing.T) {
+	const readCount = 4 * store.MinSize / protocol.MaxDataSize
+	f, content := startFixture(t, func(options *Options) { options.MemoryLimit = store.MinSize }), makeContent(readCount*protocol.MaxDataSize+blockSize, 1)
+	f.writeFile(filePath, content)
+	m := f.startMount("host")
+	read := m.makeRead(filePath, readCount*protocol.MaxDataSize, protocol.MaxDataSize)
+	m.warmUp(read)
+	fill, fillCount := delayNext(f, isFillResponse), f.readStatistics().FillCount
+	var tags []uint64
+	for index := range uint64(readCount) {
+		read.Offset = index * protocol.MaxDataSize
+		tags = append(tags, m.startCall(read))
+	}
+	m.callCache(protocol.Request{Op: protocol.OpPing})
+	filledSize := (f.readStatistics().FillCount - fillCount) * blockSize
+	fill.open()
+	require.LessOrEqual(t, filledSize, uint64(store.MinSize/2), "more data is in flight than the store keeps")
+	for index, tag := range tags {
+		require.True(t, slices.Equal(content[index*protocol.MaxDataSize:][:protocol.MaxDataSize], m.waitForReply(tag).Data), "read %d", index)
+	}
+	m.warmUp(read) // the completed fills no longer count
+}
+
 func TestFileOfManyReadersIsPopular(t *testing.T) {
 	f, open := startFixture(t), makePathRequest(protocol.OpOpen, filePath)
 	mounts := []*testMount{f.startMount("host")}

@@ -11,6 +11,7 @@ package store
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -24,7 +25,8 @@ const maxMetadataSize = 512 << 20
 
 // Store has the entries of all volumes, which compete for its memory. It is safe for concurrent use.
 type Store struct {
-	arena *arena
+	arena         *arena
+	blobSizeLimit atomic.Int64 // a copy of blobs.sizeLimit, for readers without mu
 
 	mu               sync.Mutex
 	names            table[Name]
@@ -64,7 +66,11 @@ func (s *Store) SetSizeLimit(size int64) {
 	metadataSize := min(size/8, maxMetadataSize)
 	s.names.sizeLimit, s.inodes.sizeLimit, s.accounts.sizeLimit = metadataSize/16*5, metadataSize/16*10, metadataSize/16
 	s.blobs.sizeLimit = size - metadataSize
+	s.blobSizeLimit.Store(s.blobs.sizeLimit)
 }
+
+// GetBlobSizeLimit returns the bytes that data and listings may take. It takes no lock.
+func (s *Store) GetBlobSizeLimit() int64 { return s.blobSizeLimit.Load() }
 
 // GetSize returns the bytes that the entries take.
 func (s *Store) GetSize() int64 {
