@@ -126,7 +126,6 @@ func TestFeedHasEveryChange(t *testing.T) {
 				waitForClockTick()
 				shared := otherCache.fillTree(names)
 				changes, after, survivorCount := f.cache.readChanges(), f.cache.fillTree(names), 0
-				require.Equal(t, after, shared, "a shared fill is stale after call %d (%v)", index, request.Op)
 				require.NotEqual(t, before, after, "call %d (%v) has changed nothing", index, request.Op)
 				require.NotContains(t, changes, keyAll)
 				for description, entry := range before {
@@ -136,6 +135,7 @@ func TestFeedHasEveryChange(t *testing.T) {
 					}
 				}
 				require.Greater(t, survivorCount, len(before)/2)
+				require.Equal(t, after, shared, "a shared fill is stale after call %d (%v)", index, request.Op)
 			}
 		})
 	}

@@ -2,6 +2,7 @@ package server
 
 import (
 	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -23,8 +24,13 @@ func TestUnlinkSeesHoldOrValidationSeesUnlink(t *testing.T) {
 			f := startCacheFixture(t, "ext4")
 			mount, mutator, file := f.connectMount(), f.connectPipe(), f.findFile(filePath)
 			check := makeOpenCheck(f.cache.attachClient(mount), 1, file)
-			f.runAtValidationStep(step, func() { mutator.requireSuccess(asRoot(makePathRequest(protocol.OpUnlink, filePath))) })
+			var holdCount atomic.Int64 // the reaper is asynchronous, so a late hold sometimes saves the file too
+			f.runAtValidationStep(step, func() {
+				holdCount.Store(f.volume.ReadStatistics().HoldCount)
+				mutator.requireSuccess(asRoot(makePathRequest(protocol.OpUnlink, filePath)))
+			})
 			result := f.cache.validateChecks(check)
+			require.EqualValues(t, 2, holdCount.Load(), "an unlink that finds no hold has freed an open file")
 			require.Equal(t, cachewire.VerdictValid, result.Results[0].Verdict)
 			require.Equal(t, isInFeed, len(result.Changes) > 0)
 			require.True(t, f.volume.GetFiller().View.Orphans.Contains(file), "the unlink has freed an open file")
