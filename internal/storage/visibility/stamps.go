@@ -9,6 +9,7 @@ import (
 
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/tree"
+	"nelmark.example/nelfs/internal/sys/sharedcall"
 	"nelmark.example/nelfs/internal/sys/spin"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -43,6 +44,15 @@ type changingDirectory struct {
 	modifyTime  protocol.Timestamp
 	changeCount int
 	hidden      *hiddenChange // or nil
+	writer      *stampWriter  // nil until a stamp overlaps with another change
+}
+
+// stampWriter lets the concurrent changes of one directory share a utimensat. That waits for the kernel's lock of the
+// directory, behind their system calls, so it must not hold stampShard.mu. See journal/hot-files.md.
+type stampWriter struct {
+	gate         sharedcall.Gate // entered before stampShard.mu
+	stampCount   uint64          // stampShard.mu guards it
+	writtenCount atomic.Uint64   // of those stamps
 }
 
 // hiddenChange is a change that no call may see before its intent is durable.
@@ -186,15 +196,33 @@ func (shard *stampShard) statChanging(directory *tree.File) (flushIntent func() 
 }
 
 // StampDirectory sets the mtime of a directory that a live call has just changed, to modifyTime or to the nanosecond
-// after a later stamp. It returns that mtime.
+// after a later stamp. It returns that mtime. The directory may then have the stamp of a concurrent, later change.
 func (o *DirectoryStamps) StampDirectory(directory *tree.File, modifyTime protocol.Timestamp, readClock func() (protocol.Timestamp, error)) (protocol.Timestamp, error) {
 	shard := o.getShard(directory)
 	shard.mu.Lock()
 	defer shard.mu.Unlock()
+	modifyTime, err := shard.orderStampLocked(modifyTime, readClock)
+	if err != nil {
+		return modifyTime, err
+	}
+	if shard.changing[directory.ID].changeCount > 1 && !directory.IsAppendOnly {
+		err = shard.shareStampLocked(directory, modifyTime)
+	} else if err = directory.SetTimes(record.TimeOmitted, modifyTime); err == nil {
+		shard.reportTimeLocked(directory, modifyTime)
+	}
+	if errors.Is(err, unix.EPERM) { // an append-only directory keeps the kernel's time, so that is logged
+		err = directory.Stat()
+		modifyTime = directory.Attributes.ModifyTime
+		shard.reportTimeLocked(directory, modifyTime)
+	}
+	return modifyTime, err
+}
+
+// orderStampLocked returns the shard's next stamp: modifyTime, or the nanosecond after a later one.
+func (shard *stampShard) orderStampLocked(modifyTime protocol.Timestamp, readClock func() (protocol.Timestamp, error)) (_ protocol.Timestamp, err error) {
 	if shard.latest.Compare(modifyTime) >= 0 {
 		now := modifyTime
 		if shard.latest.Seconds > now.Seconds+1 { // the intent may have waited that long
-			var err error
 			if now, err = readClock(); err != nil {
 				return modifyTime, err
 			}
@@ -205,14 +233,40 @@ func (o *DirectoryStamps) StampDirectory(directory *tree.File, modifyTime protoc
 	}
 	shard.latest = modifyTime
 	shard.reserveTime(modifyTime, 0)
-	err := directory.SetTimes(record.TimeOmitted, modifyTime)
-	if errors.Is(err, unix.EPERM) { // an append-only directory keeps the kernel's time, so that is logged
-		err = directory.Stat()
-		modifyTime = directory.Attributes.ModifyTime
-	}
-	if changing, ok := shard.changing[directory.ID]; ok {
+	return modifyTime, nil
+}
+
+// reportTimeLocked makes Stat give modifyTime, if directory is changing.
+func (shard *stampShard) reportTimeLocked(directory *tree.File, modifyTime protocol.Timestamp) {
+	if changing, isChanging := shard.changing[directory.ID]; isChanging {
 		changing.modifyTime = modifyTime
 		shard.changing[directory.ID] = changing
 	}
-	return modifyTime, err
+}
+
+// shareStampLocked returns once a utimensat that began after it has given the changing directory modifyTime or a later
+// stamp. It releases mu meanwhile. Only a caller with a running change uses the gate, so the sole change needs none.
+func (shard *stampShard) shareStampLocked(directory *tree.File, modifyTime protocol.Timestamp) error {
+	changing := shard.changing[directory.ID]
+	if changing.modifyTime = modifyTime; changing.writer == nil {
+		changing.writer = new(stampWriter)
+	}
+	shard.changing[directory.ID] = changing
+	writer := changing.writer
+	writer.stampCount++
+	stampCount := writer.stampCount
+	shard.mu.Unlock()
+	defer shard.mu.Lock()
+	if !writer.gate.Enter(func() bool { return writer.writtenCount.Load() >= stampCount }) {
+		return nil
+	}
+	defer writer.gate.Leave()
+	shard.mu.Lock()
+	latestTime, latestCount := shard.changing[directory.ID].modifyTime, writer.stampCount
+	shard.mu.Unlock()
+	err := directory.SetTimes(record.TimeOmitted, latestTime)
+	if err == nil {
+		writer.writtenCount.Store(latestCount)
+	}
+	return err
 }
