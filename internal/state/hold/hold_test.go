@@ -87,6 +87,9 @@ func TestSearchCoversAllPartitions(t *testing.T) {
 		require.Equal(t, session%3 != 0, table.Holds(session, testFile, protocol.HoldRead))
 	}
 	require.ElementsMatch(t, expected, table.FindSessions(testFile, protocol.HoldRead))
+	for count := range len(expected) + 2 {
+		require.Equal(t, len(expected) > count, table.HasMoreHolders(testFile, protocol.HoldRead, count), "count=%d", count)
+	}
 }
 
 func TestTryGrantKeepsHoldOfEarlierConnection(t *testing.T) {

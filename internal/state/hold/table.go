@@ -9,6 +9,7 @@
 package hold
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -130,10 +131,19 @@ func (t *Table) HasUnknownOther(session uint64) bool {
 }
 
 // FindAccounts returns the latest account of each session that holds file as kind.
-func (t *Table) FindAccounts(file protocol.FileID, kind protocol.HoldSet) (accounts []*Account) {
-	k := makeKey(file, kind)
+func (t *Table) FindAccounts(file protocol.FileID, kind protocol.HoldSet) []*Account {
+	return t.findAccounts(makeKey(file, kind), math.MaxInt)
+}
+
+// HasMoreHolders reports whether over count sessions hold file as kind. It does not list all of them.
+func (t *Table) HasMoreHolders(file protocol.FileID, kind protocol.HoldSet, count int) bool {
+	return len(t.findAccounts(makeKey(file, kind), count)) > count
+}
+
+// findAccounts may stop once it has over maxCount.
+func (t *Table) findAccounts(k key, maxCount int) (accounts []*Account) {
 	for p := range t.listPartitions {
-		if shard := p.getShard(k); shard.hasEntries.Load() {
+		if shard := p.getShard(k); shard.hasEntries.Load() && len(accounts) <= maxCount {
 			accounts = t.appendAccounts(accounts, shard, k)
 		}
 	}

@@ -209,7 +209,7 @@ func (m *Manager) startSizeRefreshes(call *fscall.Call, r *resize) recall.Batch 
 	hadStaleWriters := r.finishRunning(isWrite)
 	sessions := call.Account.FindOthers(r.file, protocol.HoldRead)
 	if r.refreshesWriters {
-		sessions = append(sessions, limitWriters(call.Account.FindOthers(r.file, protocol.HoldWrite), isWrite)...)
+		sessions = append(sessions, m.findOtherWriters(call, r.file, isWrite)...)
 		if hadStaleWriters {
 			sessions = append(sessions, call.Session.ID)
 		}
@@ -227,6 +227,15 @@ func (m *Manager) startSizeRefreshes(call *fscall.Call, r *resize) recall.Batch 
 	}
 	r.publishSize(durableSize)
 	return m.Recalls.Start(recall.Attributes, r.file, sessions...)
+}
+
+// findOtherWriters returns the sessions that have file open for writing, and are told of the call's resize.
+func (m *Manager) findOtherWriters(call *fscall.Call, file protocol.FileID, isWrite bool) []uint64 {
+	// Listing 4,000 takes 2.4 ms. The one more is the call's own session.
+	if isWrite && m.Holds.HasMoreHolders(file, protocol.HoldWrite, maxWriterRefreshCount+1) {
+		return nil
+	}
+	return limitWriters(call.Account.FindOthers(file, protocol.HoldWrite), isWrite)
 }
 
 func limitWriters(writers []uint64, isWrite bool) []uint64 {
