@@ -36,6 +36,11 @@ const (
 // and calls ShareCPUs. With more jobs, the kernel would preempt the jobs on those Ps. See journal/tail-latency.md.
 const minReadBoundRate, minRequestsPerJob = 6000, 32
 
+// A server is job-bound while it starts minJobBoundRate jobs a second for each CPU, for at least half of its requests. That ends at
+// half of either. A job that sleeps in the kernel keeps its P for a while, so from minJobBoundCPUCount on, 30% of the CPUs
+// would be idle. It then has two Ps for each CPU too. See journal/commit-targets.md.
+const minJobBoundRate, minJobBoundCPUCount = 1000, 8
+
 // Load is what loops have done.
 type Load struct {
 	JobCount     uint64 // goroutines for requests
@@ -72,7 +77,7 @@ func (t *Tuner) IsReadBound() bool { return t.isReadBound.Load() }
 // Run changes the settings of the whole process, until ctx ends.
 func (t *Tuner) Run(ctx context.Context) {
 	growDescriptorTable()
-	percent := defaultGCPercent
+	percent, isJobBound, hasExtraPs := defaultGCPercent, false, false
 	for ticks := time.Tick(time.Second); ; {
 		select {
 		case <-ticks:
@@ -83,7 +88,11 @@ func (t *Tuner) Run(ctx context.Context) {
 		if os.Getenv("GOGC") == "" {
 			percent = paceCollector(load.requestCount, percent)
 		}
-		t.setReadBound(load.isReadBound(uint64(CPUCount), t.IsReadBound()))
+		t.isReadBound.Store(load.isReadBound(uint64(CPUCount), t.IsReadBound()))
+		if isJobBound = load.isJobBound(uint64(CPUCount), isJobBound); hasExtraPs != (isJobBound || t.IsReadBound()) {
+			hasExtraPs = !hasExtraPs
+			blocking.SetProcessorCount(getFactor(hasExtraPs) * CPUCount)
+		}
 	}
 }
 
@@ -96,22 +105,22 @@ func growDescriptorTable() {
 	}
 }
 
-// isReadBound judges the load of one second.
-func (l Load) isReadBound(loopCount uint64, wasReadBound bool) bool {
-	factor := uint64(1)
-	if wasReadBound {
-		factor = 2
+// getFactor returns 2 if isDoubled, and otherwise 1.
+func getFactor(isDoubled bool) int {
+	if isDoubled {
+		return 2
 	}
-	return factor*l.requestCount >= max(minReadBoundRate*loopCount, minRequestsPerJob*l.JobCount)
+	return 1
 }
 
-func (t *Tuner) setReadBound(isReadBound bool) {
-	switch wasReadBound := t.isReadBound.Swap(isReadBound); {
-	case isReadBound && !wasReadBound:
-		blocking.SetProcessorCount(2 * CPUCount)
-	case wasReadBound && !isReadBound:
-		blocking.SetProcessorCount(CPUCount)
-	}
+// isReadBound judges the load of one second.
+func (l Load) isReadBound(loopCount uint64, wasReadBound bool) bool {
+	return uint64(getFactor(wasReadBound))*l.requestCount >= max(minReadBoundRate*loopCount, minRequestsPerJob*l.JobCount)
+}
+
+// isJobBound judges the load of one second.
+func (l Load) isJobBound(cpuCount uint64, wasJobBound bool) bool {
+	return cpuCount >= minJobBoundCPUCount && uint64(getFactor(wasJobBound))*l.JobCount >= max(minJobBoundRate*cpuCount, l.requestCount/2)
 }
 
 // paceCollector returns the new GOGC.

@@ -24,6 +24,24 @@ func TestServerIsReadBoundOnlyUnderManyRequestsWithFewJobs(t *testing.T) {
 	}
 }
 
+func TestServerIsJobBoundOnlyWithManyCPUsAndMostlyJobs(t *testing.T) {
+	const minRate = minJobBoundCPUCount * minJobBoundRate
+	for _, test := range []struct {
+		load              Load
+		begins, continues bool
+	}{
+		{Load{requestCount: 2 * minRate, JobCount: minRate}, true, true},
+		{Load{requestCount: 3 * minRate, JobCount: minRate}, false, true},
+		{Load{requestCount: 10 * minRate, JobCount: minRate}, false, false},
+		{Load{requestCount: minRate, JobCount: minRate - 1}, false, true},
+		{Load{requestCount: minRate, JobCount: minRate/2 - 1}, false, false},
+	} {
+		require.Equal(t, test.begins, test.load.isJobBound(minJobBoundCPUCount, false), "%+v", test)
+		require.Equal(t, test.continues, test.load.isJobBound(minJobBoundCPUCount, true), "%+v", test)
+		require.False(t, test.load.isJobBound(minJobBoundCPUCount-1, true), "%+v", test)
+	}
+}
+
 func TestHeadroomFollowsTheRequestRateAndTheScannedMemory(t *testing.T) {
 	const mebibyte = 1 << 20
 	for _, test := range []struct {
