@@ -5,13 +5,10 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/sys/unix"
-
 	"nelmark.example/nelfs/internal/state/identity"
 	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/tree"
-	"nelmark.example/nelfs/internal/storage/treewatch"
 	"nelmark.example/nelfs/internal/storage/visibility"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -51,7 +48,10 @@ type PathStorage [16]*knownDirectory
 func (r *Resolver) FindKnownPath(call *fscall.Call, base *tree.File, storage *PathStorage) (KnownPath, error) {
 	p := KnownPath{cache: &r.Directories, stamps: &r.View.Stamps, Base: base, path: call.Request.Target.Path, directories: storage[:0], Entries: call.EntryStorage}
 	p.selectsGroups = fscall.HasManyGroups(&call.User.Granted) || call.User.Claimed != nil
-	p.findDirectories(r.Watch)
+	if p.selectsGroups || strings.Contains(p.path, "/") {
+		p.generation = r.Watch.Refresh()
+	}
+	p.findCachedDirectories()
 	if CheckName(p.Last.Name) != nil || p.describeDirectories() != nil {
 		return KnownPath{}, ErrUnknownPath
 	}
@@ -75,13 +75,6 @@ func (r *Resolver) TryFindKnownPath(base *tree.File, path string, generation uin
 		described.attributes.FillEntry(&p.Entries[len(p.Entries)-1], known.id)
 	}
 	return p, true
-}
-
-func (p *KnownPath) findDirectories(watch *treewatch.Watch) {
-	if p.selectsGroups || strings.Contains(p.path, "/") {
-		p.generation = watch.Refresh()
-	}
-	p.findCachedDirectories()
 }
 
 func (p *KnownPath) findCachedDirectories() {
@@ -165,26 +158,29 @@ func (p *KnownPath) RunAsUser(call *fscall.Call, check func() error) error {
 	return check() // the caller has set the credentials
 }
 
+// prefixesPerRefresh keeps the events of the server's own mutations from overflowing the watch's queue.
+const prefixesPerRefresh = 128
+
 // openKnownPrefix searches the leading components of path that the cache has with
 // the thread's credentials, and opens the last of them. It returns nil and the
 // whole path if there are none, or after any error, which the general walk then reports.
+// The kernel's walk confines itself, so a foreign change that the cache has missed only gives another ID, or an error.
 func (r *Resolver) openKnownPrefix(base *tree.File, path string) (directory *tree.File, rest string) {
 	if strings.HasSuffix(path, "/") {
 		return nil, path
 	}
 	var storage PathStorage
 	p := KnownPath{cache: &r.Directories, Base: base, path: path + "/", directories: storage[:0]}
-	p.findDirectories(r.Watch)
-	if len(p.directories) == 0 {
+	if r.prefixCount.Add(1)%prefixesPerRefresh == 0 {
+		r.Watch.Refresh()
+	}
+	p.generation = r.Watch.GetGeneration()
+	if p.findCachedDirectories(); len(p.directories) == 0 {
 		return nil, path
 	}
 	end := p.lastEnd - len(p.Last.Name) - 1
-	found, err := r.Tree.FindByPath(base, path[:end])
-	if err != nil || found.ID != p.Last.Parent {
-		return nil, path
-	}
-	directory, err = r.Tree.OpenShared(found.ID, unix.O_PATH)
-	if err != nil || !p.IsCurrent() {
+	directory, err := r.Tree.OpenDescendant(base, path[:end])
+	if err != nil || directory.ID != p.Last.Parent || !p.IsCurrent() {
 		directory.Close()
 		return nil, path
 	}

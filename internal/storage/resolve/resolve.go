@@ -12,6 +12,7 @@ package resolve
 import (
 	"cmp"
 	"strings"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -33,6 +34,7 @@ type Resolver struct {
 	View  *visibility.View
 
 	Directories DirectoryCache
+	prefixCount atomic.Uint64 // calls of openKnownPrefix
 }
 
 // CheckName refuses a component that could leave its directory.

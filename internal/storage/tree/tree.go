@@ -201,9 +201,14 @@ func (t *Tree) borrowRoot() *File {
 // OpenChild looks name up in directory with the calling thread's credentials.
 // It follows no symlink and enters no other mount.
 func (t *Tree) OpenChild(directory *File, name string) (*File, error) {
-	fd, err := unix.Openat2(directory.FD, name, &unix.OpenHow{
+	return t.OpenDescendant(directory, name)
+}
+
+// OpenDescendant is OpenChild for a relative path without "..". A symlink before its last component gives ELOOP.
+func (t *Tree) OpenDescendant(directory *File, path string) (*File, error) {
+	fd, err := unix.Openat2(directory.FD, path, &unix.OpenHow{
 		Flags:   unix.O_PATH | unix.O_NOFOLLOW | unix.O_CLOEXEC,
-		Resolve: unix.RESOLVE_NO_XDEV,
+		Resolve: unix.RESOLVE_NO_XDEV | unix.RESOLVE_NO_SYMLINKS,
 	})
 	if err != nil {
 		return nil, err
