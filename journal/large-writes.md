@@ -53,3 +53,26 @@ Eight mounts wrote 500 MiB each in one call, to a mirrored volume, with all elev
 ## A mount that dies
 
 The kernel sends the parts of a write one by one, and hides an error behind the count of the earlier parts. The mount applies the whole write before it answers the first part, so a count never includes a byte that is missing. If it dies while answering the others, the count is too small, and every later call on the descriptor fails, `close` included. Committing at the last part would instead report bytes that were never written. A reply cannot count more than its own part (`fuse_send_write`), and `fuse_direct_io` returns `res > 0 ? res : err`, in 6.12 and 7.3 alike. So after the first reply no event can turn the call into an error. The watchdog could answer the other parts only with a copy of `/dev/fuse`, `FUSE_NOTIFY_RESEND` and the write's state, and not if it is killed too. Larger requests need `fs.fuse.max_pages_limit`, a machine-wide setting that ends at 256 MiB.
+
+## Where the time of a write goes
+
+System calls of the caller, the mount and the server, from `perf record` on five CPUs of a shared Xeon guest with Linux 7.3. Each column is the median write of one run, in µs, on an ext4 image.
+
+| Stage | 1 MiB | 16 MiB |
+|---|--:|--:|
+| FUSE's copy of the first MiB | 335 | 400 |
+| Reading the whole buffer from the caller | | 4,850 |
+| The undo record, and the client's query for it | | 2,450 |
+| TLS and the sockets; for 16 MiB also the `pwrite`s, which overlap | 860 | 8,850 |
+| The checks and the `pwrite` | 390 | |
+| Waiting for the disk | | 11,900 |
+| Three more syncs and two flushes of the log | | 2,350 |
+| The reply; for 16 MiB, FUSE's copies of the other 15 MiB, which the mount discards | 210 | 6,000 |
+| **Total** | **1,790** | **36,800** |
+| What the target allows, at the local disk's 1,115 and 1,042 MiB/s | 1,200 | 23,600 |
+
+**A write of 1 MiB** passes its stages in turn, since its errors must be exact. Without any time for TLS and the network, it would take 930 µs, so the target leaves 270 µs for 860 of encryption and copies.
+That needs four cores on each side, which [gained nothing](large-files.md#writes-over-several-connections) when it was built.
+
+**A write of 16 MiB** is durable when it returns, so the disk's time adds to the rest. Writing to the image directly takes 22 ms for 16 MiB, which is nearly all that the target allows.
+Reading the buffer in four concurrent parts raised the rate by 6%: 468 MiB/s (424–562) against 440 (390–510), in ten runs each. Overlapping the disk with the next write would need such writes to be deferred, and was not built.

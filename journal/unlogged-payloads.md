@@ -44,6 +44,26 @@ Three alternating runs of 7 s on 6 vCPUs, beside other benchmarks as in [publish
 **Unmirrored writers lose 24%.** The other mount completes 20 times as many flushes on the same disk, and the disk is idle between rounds. Which of those costs more is not known.
 A later series on idle CPUs, which counted bytes instead of the files that were complete in time, gave a loss of 6% ([commit-targets.md](commit-targets.md)).
 
+## The standby's queue, and large folios
+
+On a mirrored volume the other mount still waited 48 ms. A flush took 10.7 ms there, against 5.6 unmirrored. The standby receives payloads on three connections, and each had a
+pacer of its own. One run of 3 to 6 s for each row, on five CPUs of a shared machine; the disks are as above.
+
+| Change | Create and unlink, p50 in ms | The writers, MiB/s | Mirrored: ms | MiB/s | Verdict |
+|---|--:|--:|--:|--:|---|
+| Before | 17.3 | 178 | 43.5 | 154 | |
+| **One pacer and one set of files for a standby** | | | 27.4 | 150 | Kept |
+| + a queue time of 1 ms, and pieces from 128 KiB | 16.4 | 176 | 26.4 | 150 | No gain |
+| Instead, one `pwrite` for each 256 KiB | 14.8 | 175 | 24.1 | 154 | |
+| + the latency from a first piece of 256 KiB | 8.1 | 162 | 9.8 | 144 | **Wrong**; see below |
+| Whole `pwrite`s again, and the latency from the log's fastest recent write | 12.8 | 120 | 16.4 | 120 | It costs the writers up to a third |
+
+I had taken the queue to be 4 ms, as the model says. Printing the pacer's values showed pieces of 800 KiB and a "latency" of 6.3 ms. A write of 1 MiB makes one folio (XFS since Linux 6.6, ext4 since 6.16),
+and `sync_file_range` writes a folio whole, which takes that disk 5 ms. With two in flight the queue is 10 ms, and with one the disk is idle between them.
+
+Splitting the `pwrite` gave small folios and met the target of 20 ms. But a freeze of the file system excludes only one system call, so a snapshot could fall inside an append: a restore kept
+256, 512 or 768 KiB of 900,000 bytes, in 4 runs of 5. **So a write of up to 1 MiB must stay one system call**, and on a disk this slow the folio is what stands in the way.
+
 ## What was found on the way
 
 - A session's replays all have one request ID, by which recovery pairs intents and outcomes. Two pending ones would have been confused, so a replay waits for its sync.
