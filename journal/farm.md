@@ -370,3 +370,7 @@ Each stop took at most 1.2 s.
 
 The rows for validations and mutations are medians of three runs on an idle 32-vCPU EPYC guest, with their ranges: `go test ./test/scale -full -duration 1s`, with `-run TestValidationRate -server-cpus 4 -clients 2000`
 and `-run TestMutationRateWithCaches -server-cpus 8 -clients 1000`.
+
+## The last comparison
+
+**The question.** On the final code, how many times as fast as 06d6d31 is each phase with 4,000 mounts, in three alternating runs of each, and has the tail shrunk? The cluster is that of the previous section, for the same reason.
