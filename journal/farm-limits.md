@@ -37,7 +37,7 @@ The baseline is `browse`: 238,000 calls/s through 12 caches, at 15 ms for a typi
 | 60 volumes on 25 servers | **The mounts did not all start**, and one's call timed out | **The servers' descriptors.** A mount has a connection for each volume. The servers with three volumes stopped accepting at 11,808, since the machines allow 20,000 descriptors, and their logs said so. The packaged unit has 524,288 |
 | 60 volumes, 1,024 mounts, 7 servers (later) | Launch 10.0; 14.9; 21.1 s, against 10.0; 12.9; 22.0 with four volumes. Publish 1.8; 1.9; 2.4 against 1.3; 1.4; 1.5 | Nothing. A mount had 149 threads, 545 descriptors and 74 MiB, against 20, 97 and 48. A server had about 80 KiB more for each connection |
 | A working set of 7.5 times the memory (later) | 980 MiB/s, against 2,353 for one that fits | **The primary's disk or link**: it read 280 MiB/s and sent 308, where it had sent 600 in the next row. The caches answered the other 69% of the bytes |
-| Caches without memory (later) | **241 MiB/s, while the primary sent 600** | A cache whose machine has under an eighth of its memory available keeps 4 MB. It evicts a block before that block's read completes, fills it again, and forwards the read in the end. `stat` kept 137,000 calls/s |
+| Caches without memory (later) | **241 MiB/s, while the primary sent 600** | A cache whose machine has under an eighth of its memory available keeps 4 MB. It evicts a block before that block's read completes, fills it again, and forwards the read in the end. `stat` kept 137,000 calls/s. [caches-7](bugs/caches-7.md) has the fix, after which this was not repeated |
 
 The last two rows have 992 sessions that read Zipf-chosen files of 1 MiB (`--capacity 4 --working-set-mib 20000`). Another process took the machines' memory, so that each of four caches kept 0.45 GiB, and the primary's kernel 0.8.
 The aim was ten times. The last row was the first attempt, which left too little. The caches were still growing during half of the measurement.
