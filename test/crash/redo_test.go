@@ -170,11 +170,12 @@ func TestWritebackOfOnePage(t *testing.T) {
 				f, injector := (&runner{t: t, machine: m, scenario: scenario{makeRequest: c.first, setUp: c.setUp, logSize: largeLogSize}}).startFixture(dropUnsynced)
 				f.client.MustCall(f.call.request)
 				f.client.MustCall(c.second(f))
-				f.observer.MustCall(newLockRequest(f.observerFile, protocol.OpLock, protocol.WriteLock)) // flushes the log
-				acknowledged := f.describeState()
 				file, err := os.Open(f.getPath("file"))
 				require.NoError(t, err)
 				require.NoError(t, errors.Join(writeBackPage(file, c.pageOffset), file.Close()))
+				// This flushes the log, and so the device, whose write cache could otherwise lose the page.
+				f.observer.MustCall(newLockRequest(f.observerFile, protocol.OpLock, protocol.WriteLock))
+				acknowledged := f.describeState()
 				if c.commitsJournal {
 					require.NoError(t, injector.commitJournal())
 				}
