@@ -85,6 +85,7 @@ type RoundRequest struct {
 	MutationLimit rate.Limit
 	IsStalled     bool // a limit has applied for stallTimeout
 	Pauses        bool // hold mutations back until Attach, the next round, or a timeout
+	PreparesPause bool // hold large writes back while a pause could not copy them, even if Pauses is false
 }
 
 // Part is some records of the primary's log. In the answer to a Fetch, its Batch is zero if there is nothing new.

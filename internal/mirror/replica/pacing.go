@@ -65,6 +65,8 @@ func (p *roundPacer) planRound(round roundResult) RoundRequest {
 	// A longer pause is the last resort, for rounds that the limit does not shorten.
 	isOverdue := isLimited && p.steadyCount >= minSteadyCount && (round.end.Sub(p.pausedAt) > pauseInterval || request.IsStalled && duration < stalledPauseTimeout*3/4)
 	request.Pauses = !round.isScanning && !round.isBehind && !round.hasPaused && (isShort || isOverdue)
+	// Rounds of a few large writes vary too much to be steady, and under a limit they need not become short.
+	request.PreparesPause = request.IsStalled && !round.isScanning && !round.isBehind
 	return request
 }
 

@@ -80,3 +80,18 @@ func TestPacedCatchUpEndsAndDelaysCallsOnlyAsMuchAsItsRateRequires(t *testing.T)
 		assert.Less(t, delay, test.maxDelay, name)
 	}
 }
+
+func TestStalledCatchUpWithUnevenRoundsHoldsLargeWritesBack(t *testing.T) {
+	var start time.Time
+	pacer, round := newRoundPacer(start), roundResult{end: start}
+	for index := 0; round.end.Sub(start) < 2*stallTimeout; index++ {
+		duration := []time.Duration{2000 * time.Millisecond, 1600 * time.Millisecond}[index%2]
+		round.start, round.end, round.copiedCount = round.end, round.end.Add(duration), round.copiedCount+3*256
+		request := pacer.planRound(round)
+		require.False(t, request.Pauses, "these rounds are neither short nor steady")
+		require.Equal(t, request.IsStalled, request.PreparesPause)
+	}
+	require.True(t, pacer.planRound(round).PreparesPause)
+	round.isBehind = true
+	require.False(t, pacer.planRound(round).PreparesPause, "a long copy must not stop large writes")
+}

@@ -166,7 +166,8 @@ func (s *Service) StartRound(request *Request[RoundRequest], changes *treecopy.C
 		if round.IsStalled {
 			timeout = stalledPauseTimeout
 		}
-		if round.Pauses && s.primary.mayPause(a) && a.tracker.PreparePause(timeout) {
+		isPrepared := (round.Pauses || round.PreparesPause) && s.primary.mayPause(a) && a.tracker.PreparePause(timeout)
+		if round.Pauses && isPrepared {
 			s.pause(a, v, timeout)
 		} else if round.Pauses { // for SwapStandby, or for large writes to end
 			time.Sleep(shortRound / 8)
