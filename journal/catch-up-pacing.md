@@ -25,6 +25,8 @@ For the first 30 s a call waits at most 1.3 s even if that exceeds the limit, so
 - That 1.3 s would do for large writes too. A pause undoes the running ones and must compare their ranges, so it waits for them to end. Two writers of 512 MiB were released so soon that one was always running: in two of three runs the
   standby was not in sync after 50 s, against 19 to 27 s before. Such a write may now wait a second for each 64 MiB.
 - That a round which is no shorter than the last shows a fixed cost, which only a longer pause can meet. The rounds of a copy that is behind have no trend, and the model paused too early. It takes three such rounds.
+- That a limit makes the rounds short or steady. Those of a few large writes are neither ([suites-6](bugs/suites-6.md)), so after 30 s large writes are now held back without a request for a pause. With 0.3 to 1 s added to each round that copies data, eight writers of 64 MiB
+  kept the standby out of sync for 75, 83 and 44 s before, and for 49, 48 and 45 s now, in three pairs of runs on a busy machine. A pause every 10 s was not tried: it would delay small calls too.
 
 ## Measurements
 
