@@ -26,7 +26,7 @@ const (
 	headroomPerRequestRate   = 8 << 10 // bytes for each request a second
 	// Beyond maxUnscannedHeadroom, memory without pointers earns no headroom: holds and listings cost a collection
 	// nothing. Below it, large transfers need the room for their buffers.
-	maxUnscannedHeadroom = 192 << 20
+	maxUnscannedHeadroom = 128 << 20
 	// maxGCPercent bounds the heap if its live part grows suddenly.
 	minGCPercent, defaultGCPercent, maxGCPercent = 20, 100, 800
 )

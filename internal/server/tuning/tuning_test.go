@@ -51,7 +51,7 @@ func TestHeadroomFollowsTheRequestRateAndTheScannedMemory(t *testing.T) {
 		{0, 16 * mebibyte, 8 * mebibyte, 200},
 		{0, 100 * mebibyte, 8 * mebibyte, defaultGCPercent},
 		{0, 768 * mebibyte, 800 * mebibyte, defaultGCPercent},
-		{0, 768 * mebibyte, 8 * mebibyte, 25},
+		{0, 512 * mebibyte, 8 * mebibyte, 25},
 		{0, 8192 * mebibyte, 8 * mebibyte, minGCPercent},
 		{250_000, 512 * mebibyte, 8 * mebibyte, 200},
 		{250_000, 16 * mebibyte, 8 * mebibyte, maxGCPercent},
