@@ -38,7 +38,7 @@ directory %s
 // that other tests need to unmount, in one call, since each unmount can wait.
 const isolationScript = `
 set -e
-for directory in / /dev /proc $` + artifact.MemoryDirectoryVariable + `; do mount -n --bind $directory /mnt$directory; done
+for directory in / /dev /proc /tmp $` + artifact.MemoryDirectoryVariable + `; do mount -n --bind $directory /mnt$directory; done
 cd /mnt
 pivot_root . mnt
 umount -lcin /mnt

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/test/dirpair"
 	"nelmark.example/nelfs/test/testcluster"
 	"nelmark.example/nelfs/test/workload"
 )
@@ -16,6 +17,10 @@ import (
 func mapAs(t *testing.T, caller user, path string, flags int) []byte {
 	protection := choose(flags == unix.O_RDWR, unix.PROT_READ|unix.PROT_WRITE, unix.PROT_READ)
 	memory, err := unix.Mmap(openAs(t, caller, path, flags), 0, len("content"), protection, unix.MAP_SHARED)
+	if !dirpair.ProbeKernel(t).HasSharedMappings {
+		require.Equal(t, unix.ENODEV, err)
+		t.Skip("this kernel refuses MAP_SHARED on a mount")
+	}
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, unix.Munmap(memory)) })
 	return memory
