@@ -21,4 +21,4 @@ After 30 s under a limit, each round holds them back while a pause could not cop
 
 ## Test
 
-`TestStalledCatchUpWithUnevenRoundsHoldsLargeWritesBack` in `internal/mirror/replica` checks the standby's requests. The script shows the bug only on an overloaded machine.
+`TestStalledCatchUpWithUnevenRoundsHoldsLargeWritesBack` in `internal/mirror/replica` checks the standby's requests, and `TestEarlyHoldDoesNotProlongTheWaitForAPause` in `internal/storage/mirroring` the hold. The script shows the bug only on an overloaded machine.

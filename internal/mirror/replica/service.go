@@ -166,8 +166,10 @@ func (s *Service) StartRound(request *Request[RoundRequest], changes *treecopy.C
 		if round.IsStalled {
 			timeout = stalledPauseTimeout
 		}
-		isPrepared := (round.Pauses || round.PreparesPause) && s.primary.mayPause(a) && a.tracker.PreparePause(timeout)
-		if round.Pauses && isPrepared {
+		if round.PreparesPause && s.primary.mayPause(a) {
+			a.tracker.HoldLargeWrites(timeout)
+		}
+		if round.Pauses && s.primary.mayPause(a) && a.tracker.PreparePause(timeout) {
 			s.pause(a, v, timeout)
 		} else if round.Pauses { // for SwapStandby, or for large writes to end
 			time.Sleep(shortRound / 8)

@@ -123,16 +123,30 @@ func (t *ChangeTracker) PreparePause(timeout time.Duration) bool {
 	now := t.link.Clock()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	maxUnitCount := uint64(minPauseUnitCount)
-	if t.limit != rate.Inf {
-		maxUnitCount = max(maxUnitCount, uint64(float64(t.limit)*timeout.Seconds()*3/4))
-	}
-	if t.writtenUnitCount+uint64(t.link.runningUnitCount.Load()) <= maxUnitCount || t.holdEnd != 0 && now >= t.holdEnd {
+	if t.fitsPauseLocked(timeout) || t.holdEnd != 0 && now >= t.holdEnd {
 		t.holdEnd = 0
 		return true
 	}
 	t.holdEnd = cmp.Or(t.holdEnd, now+maxHoldTime)
 	return false
+}
+
+// HoldLargeWrites starts the wait of PreparePause ahead of that call. It never restarts one, which would put the pause off again.
+func (t *ChangeTracker) HoldLargeWrites(timeout time.Duration) {
+	now := t.link.Clock()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !t.fitsPauseLocked(timeout) {
+		t.holdEnd = cmp.Or(t.holdEnd, now+maxHoldTime)
+	}
+}
+
+func (t *ChangeTracker) fitsPauseLocked(timeout time.Duration) bool {
+	maxUnitCount := uint64(minPauseUnitCount)
+	if t.limit != rate.Inf {
+		maxUnitCount = max(maxUnitCount, uint64(float64(t.limit)*timeout.Seconds()*3/4))
+	}
+	return t.writtenUnitCount+uint64(t.link.runningUnitCount.Load()) <= maxUnitCount
 }
 
 // Take returns the changes since the last call.

@@ -57,6 +57,20 @@ func TestPauseWaitsForLargeWritesAndHoldsNewOnes(t *testing.T) {
 	require.Zero(t, tracker.reserveDelay(held))
 }
 
+func TestEarlyHoldDoesNotProlongTheWaitForAPause(t *testing.T) {
+	var now time.Duration
+	link := &Link{Clock: func() time.Duration { return now }, CheckClock: func() {}}
+	tracker, write := link.TrackChanges(), protocol.Request{Op: protocol.OpWrite, StageID: 1, Length: 1 << 30}
+	tracker.HoldLargeWrites(time.Second)
+	require.Zero(t, tracker.reserveDelay(newTimedCall(write, time.Hour)), "a pause could copy everything")
+	link.BeginMutation(newTimedCall(write, time.Hour))
+	tracker.HoldLargeWrites(time.Second)
+	require.Equal(t, maxStalledDelay, tracker.reserveDelay(newTimedCall(write, time.Hour)))
+	now += maxHoldTime
+	tracker.HoldLargeWrites(time.Second)
+	require.True(t, tracker.PreparePause(time.Second))
+}
+
 func TestMutationLimitKeepsCallsFarFromTheirDeadlines(t *testing.T) {
 	tracker, unlink := newLimitedTracker(), protocol.Request{Op: protocol.OpUnlink}
 	for range 4000 {
