@@ -45,6 +45,17 @@ not in the deadlock graph meanwhile. So only a waiter that has just lost to anot
 A change holds its directory's `Parent` lock across the flush, and a listing excluded that. It needs to exclude only the system call, since the intent is durable by then. A
 second lock now covers that part. A `mkdir` runs before its flush, and so keeps that lock until then.
 
+## The stamps of one directory
+
+With 4,000 mounts that created and renamed in one directory, 1,237 goroutines waited for the mutex of its stamps. Its holder was in `utimensat`, which waits for the kernel's lock of the directory behind the other changes' system calls.
+
+| Option | Verdict |
+|---|---|
+| Only the last running change sets the mtime | No. A sync and a crash in between could leave the kernel's time in place of an acknowledged one |
+| **Choose the stamp under the mutex, and share the `utimensat` outside it** | Chosen. Each change still returns only after one that began after its own system call |
+
+[commit-targets.md](commit-targets.md#why-16-cpus-were-not-busy) has the rates. In the same run, each write to a file with 4,000 writers spent 2.4 ms listing them, only to find that they are too many to refresh. The search now stops at that limit.
+
 ## Appends beside idle readers
 
 Not changed. `FIONREAD`, `sendfile` and `copy_file_range` use the kernel's size without a request, so a mount cannot tell when its reader next uses the file. A recall that is
