@@ -161,6 +161,25 @@ In the farm job with 4,000 mounts and 12 caches, after validations could overlap
 about 22,000 calls/s each, in batches of 40, and a call spent 7 ms in the cache. All links at once carried 25,000 bare requests/s each.
 Its machines were noisier than those of the run with one validation in flight, so the two are not a clean comparison.
 
+### Real mounts through the library
+
+`go test ./test/caches -tags libc -exec "nelfs run --" -run XXX -bench Mounts -benchtime 1x -caches 0,4 -mounts 40 -threads 8 -duration 1500ms -warm-up 5s`, at c25c1c94, three runs each, alternately.
+**The host withheld 240 to 480 vCPU-seconds from each run with caches, and 31 to 93 from each without**, in 65 s. So these understate the caches.
+
+| | One server | Four caches | Times | CPU time of the mounts and callers for each operation |
+|---|--:|--:|--:|--:|
+| `stat`/s | 27,400 (23,200–42,200) | 37,500 (21,700–42,000) | 1.4 | 290–480 µs |
+| The mix, operations/s | 17,400 (14,100–31,300) | 15,600 (12,300–21,900) | 0.9 | 370–950 µs |
+| Reads of 1 MiB, MiB/s | 866 (718–1,160) | 2,041 (1,387–2,856) | 2.4 | 2.4–4.5 ms |
+
+No cache was saturated by metadata: the four used 2.0 to 2.7 CPUs together. At 290 µs for each `stat`, the 27 CPUs of the mounts cannot exceed 93,000 a second, which is 2.2 times the best run of one server.
+`BenchmarkSessions` suffered more in the same runs: 13,000 to 55,000 `stat` calls/s with four caches, and 25,000 to 35,000 without, while its generator took 220 to 920 µs for each call. The primary executed 1.3 to 1.6% of the render mix.
+
+### Where a cache's time goes
+
+A cache in the launch and the compile of 4,000 mounts used 17% of its CPUs. Sends took 20% of that, waits for events 14%, the kernel's permission check 11%, receives 9%, and the walk through its entries 4%. Nothing there was cut, since its link was the limit.
+For reads of 1 MiB, a cache and a primary take the same time, 1.03 and 1.06 ms on one CPU of a busy machine, and a quarter of it is AES.
+
 ## Wrong guesses
 
 - Every ordinary page fault has `FlagComplete`. The mount did not route those to caches, and the cache then forwarded them as an

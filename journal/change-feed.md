@@ -96,6 +96,16 @@ Unless stated, these are from an otherwise idle virtual machine with 32 AMD EPYC
 
 A validation costs about 33 µs, and batches grow by themselves when the primary is the limit. A call cost another 0.85 µs even without holds, most of it in cache misses on its connection's slots and account, which every CPU writes. Calls without holds now touch neither. That has not been measured on the idle machine. One run on a shared one, with 2 CPUs and 2,000 mounts in batches of 128, gave 4.5 million calls/s without holds, 2.2 with 15% opens, and 1.4 with only opens of one file. With batches of 8 on one CPU, a validation took 11 µs, of which the send was a third.
 
+**One validation in flight measured the round trip.** A real cache has up to four, and the primary then reads and answers several with one system call each. With `-clients 2000 -duration 600ms`, at 74f1d0de, while the host withheld 31 to 93 vCPU-seconds of each run:
+
+| Million calls/s on 4 CPUs | Batches of 32, one in flight | Of 32, four in flight | Of 128, one in flight |
+|---|--:|--:|--:|
+| No holds | 1.28 (1.13–2.14) | 4.01 (3.01–4.54) | 5.68 (4.62–6.09) |
+| 15% opens of 10,000 files | 1.28 (1.25–1.68) | 2.52 (2.08–4.00) | 3.05 (2.96–3.41) |
+| Only opens, of one file | 1.25 (1.07–1.36) | 2.16 (1.96–4.46) | 2.69 (2.22–3.41) |
+
+The product did not change for that. With one in flight, each validation of 32 calls has its own receive, send and wake-up, and takes 55 to 110 µs with its share of the releases.
+
 ### Mutations
 
 `TestMutationRateWithCaches`, with 8 CPUs for the server, at 621a7ec; six measurements each.
