@@ -37,7 +37,7 @@ var injectedBugs = map[string]struct {
 	},
 	"a writer is given up after 8 s": {
 		injectedbug.Bug{Original: "= 23 * time.Second", Replacement: "= 8 * time.Second"},
-		"-run=PartitionKeeps", "input/output error",
+		"-run=PartitionKeeps", `should not contain "a writer did not complete its replay`,
 	},
 	"a recovered coordinator keeps its records": {
 		injectedbug.Bug{Original: "m.markRecordsStale(), ", Replacement: ""},

@@ -75,7 +75,10 @@ func (p *pair) requireWritesSurvivePartition(setPartitioned func(isPartitioned b
 	setPartitioned(false)
 	isHealed.Store(true)
 
-	require.NoError(t, calls.Wait())
+	err = calls.Wait()
+	// This shows even if a flush has just followed the last write, so that none needs a replay.
+	require.NotContains(t, p.ReadLog(getNodeName(nextPrimary)), "a writer did not complete its replay")
+	require.NoError(t, err)
 	require.GreaterOrEqual(t, observedSize, minimumSize, "another client saw the file without acknowledged writes")
 	require.Equal(t, strings.Repeat(line, int(acknowledgedSize.Load())/len(line)), string(workload.MustGet(os.ReadFile(p.getPath(2, "log")))))
 	t.Logf("%d writes were acknowledged before the takeover", int(minimumSize)/len(line))
