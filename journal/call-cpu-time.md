@@ -68,3 +68,11 @@ Not built, each worth 1 to 2% by the profile: a cache of inode generations in pl
 **The aim of 0.42 is missed.** The gain of 8% on the Xeon is within the noise here. By the profile in journal/event-loops.md every part takes about 1.8 times as long on these vCPUs, the encoder too, so
 instructions probably limit them and cache misses do not. The aim is about 41 µs. Scaled by that factor, the kernel's sockets and file calls, AES-GCM and the mutations take 30 of those. That leaves 11 µs for what takes
 24 now, in which no function has more than 5% of a call. The prototype's 18 µs had no mutations, reads of 4 KiB, 30% failing opens, and no leases, metrics, fair queue or `crypto/tls`.
+
+## A second look
+
+After the changes of journal/tail-latency.md, three alternating runs gave 60, 54 and 60 µs against 117, 97 and 92: **0.51, 0.56 and 0.65.** The host withheld CPU time from both versions' first run, and from this version's third.
+All misses took 84, 75 and 83 µs against 155, 90 and 89.
+
+On the Xeon, the kernel has half of a call. Sending takes 16%, receiving 5%, the open 8%, the other file calls about 6%, mutations and first reads 9%, and the prefetch 4%. No other function has 3.5%.
+The aim needs a quarter less, which is half of all the time in user space.

@@ -94,3 +94,16 @@ The first reply for a million cold names then took 0.36 s against 6.06 s, with a
 takes 5 ms for a read of any size. A real disk adds the transfer of 55 MB, and a directory whose blocks are all far apart gains nothing.
 
 **The aim of 0.11 s is still missed.** With every block in memory the first reply takes 0.29 to 0.34 s, because it needs the keyed hash of every name. Only offsets in the file system's own order would avoid that.
+
+### A cheaper scan
+
+"It needs the keyed hash of every name" was a wrong guess: the hash took 5% of the scan. `getdents` took 32%, in parallel. Adding the names to the window took 34%, under one lock, since each went to one of 1,700 growing slices.
+
+| A million names | Before | After |
+|---|---|---|
+| Segments of 1 MiB of the directory, filled in chunks and split when they are sorted; and reused buffers. In memory, 8 busy vCPUs | 0.46, 0.40, 0.47 s; 403 MB allocated | 0.19, 0.15, 0.22 s; 73 MB |
+| Then reads of 1 MiB instead of 256 KiB. Cold, through a mount, the same CPUs | 0.30, 0.29, 0.39 s; 245 reads | 0.20, 0.32, 0.19 s; 125 reads |
+| Both, cold, 32 idle vCPUs | | 0.21, 0.19, 0.19 s |
+
+**The aim of twice the local time, which was 0.06 s, is still missed.** The reads alone take 0.05 s on that disk, and the scan cannot begin before them, since ext4's order visits the blocks at random. `getdents` then needs 0.35 CPU-seconds,
+and the part under the lock about 0.1 s. Windows that each range fills by itself would remove that part.

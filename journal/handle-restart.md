@@ -76,3 +76,31 @@ Two serial steps were shortened, and not measured apart: adding a socket to a lo
 **The aim of 10 ms is missed, by the reconnection.** It allows 1% of 11 s, so all 4,000 clients would have to be served within 0.11 s, and they take 0.35 to 0.5 s.
 A reconnection costs the server 0.7 ms and its client about as much, which is 0.18 s of all 32 vCPUs, beside the calls from the outage. In a profile of the first 170 ms with 500 clients on four CPUs,
 the CPUs were 90% busy and the clients had 40%, of which 15 points were the copy of their holds. On separate machines that part would vanish. A faster reassertion would raise this p99, since it shortens the period.
+
+## Memory without pointers
+
+Resident memory was twice the live heap, although a collection never scans the holds. The heap's headroom is now the largest of the scanned memory, the amount that the request rate asks for, and 128 MiB, which large transfers
+need for their buffers. It is at least a fifth of the heap, and at a low rate at most all of it.
+
+| Resident bytes for each handle, one run each | Just after opening them | After a SIGKILL | After a power loss |
+|---|--:|--:|--:|
+| Before, 32 vCPUs | | 136 | 130 |
+| With 192 MiB, 8 vCPUs | **142** | 89 | 93 |
+| With 192 MiB, 32 vCPUs | **159** | **103** | **106** |
+
+The first column follows 78,000 or more opens a second, for which the heap has up to 1 GiB of headroom whatever it holds.
+
+## The first second, again
+
+On 32 vCPUs all handles were reasserted after 3.9 and 4.5 s, and new calls until then had a p99 of **310 and 755 ms**; without the first second it was 13 ms. The slowest took 0.45 and 1.0 s.
+Why the reassertion had become three times as fast was not traced. It makes the same first second a larger share of the period.
+
+A profile of the 0.8 s after "ready", with all 4,000 clients on 8 busy vCPUs, had 1.85 CPU-seconds in the server and 1.72 in the clients:
+
+| | Server | Clients |
+|---|--:|--:|
+| TLS handshakes | 32% | 28% |
+| Reassertion: decoding and granting; copying the holds | 27% | 39% |
+
+A reconnection with its first call took 1.3 ms of each side's CPU time on the 32 vCPUs, and 4,000 were served within 0.52 s (`TestConnectionStorm`). A p99 of 10 ms over 4 s allows 0.04 s.
+Delaying the reassertions until the handshakes are over would gain at most a third, and was not built. **The aim needs connections that survive the server's process.**

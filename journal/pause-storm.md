@@ -108,3 +108,29 @@ The generator takes 16 to 48 s to start its callers beside a server that answers
 On 17 vCPUs of a machine with other load, 91f15e17 passed all three scenarios at full size, in one run each. Latency was normal 5.8, 7.5 and 6.8 s after the resume with connections kept, reset and the server restarted. Of about
 300,000 calls in flight, 122,000 to 143,000 were mutations, and the slowest calls took 22 to 24 s.
 On four shared CPUs, the scenarios with a reset and a restart pass with 2,000 clients, and **fail with 4,000** (journal/bugs/loops-1.md).
+
+## Throttling the connections that fill the queue
+
+"Only a faster commit path shortens it" was wrong. The queue of mutations had no bound but the clients' own, 64 calls each, and a closed loop moves all of its callers to its slowest queue. The server then owes
+ten times as much work as the mix has, and every new mutation waits behind it. 06d6d31 had a bound by accident: one waiting call stopped its connection.
+
+| Option | Verdict |
+|---|---|
+| Stop a connection at its first waiting mutation, as 06d6d31 did | Not built. One workstation's flood would block its own cached reads on an idle server |
+| Lower `maxBacklogSize` while the queue is long | Not built. A full backlog gives the connection to a goroutine, which reads it without `TryRead` |
+| Stop a connection for a bounded time, so that its pings still pass | Not built. Each turn adds about six mutations, so on a slow machine the queue grows all the same |
+| While 4,096 mutations wait, leave the requests of a connection with four of them in its socket | Chosen. The loop first empties its own buffers, so it gets the connection back by an ordinary event |
+| The same with two | No gain: 49,400 mutations in flight against 50,700. Most of them arrive in one read, or are still in the socket |
+
+The price: under such congestion, the reads of a workstation with four waiting mutations wait with them, for about a second. Other workstations' calls still pass.
+
+| Connections kept, one run each | Mutations in flight | Last call | Server CPU for the drain | Normal after |
+|---|--:|--:|--:|--:|
+| 8 Xeon vCPUs, without the throttle | | `ETIMEDOUT` | | |
+| With it | 49,400 | 4.0 s | 17 s | 4.2 s |
+| 32 EPYC vCPUs, without it (the previous section) | 146,000 | 10.8 s | 89 s | 10.8 s |
+| With it | 50,700 | 4.0 s | 38 s | 4.0 s |
+| 06d6d31, just before that run | | 2.8 s | 33 s | 2.7 s |
+
+**The aim of 5 s is met, and 06d6d31 is still faster or equal:** 2.8 s here and 3.9 s in the previous section. It has about 31,000 mutations to execute, and this version 50,000.
+With every connection reset, latency was normal after 4.4 s on the 32 vCPUs, with the limit of two. Both versions' runs with a restart were stopped unfinished after 60 to 65 s, on a host that withheld over 600 vCPU-seconds from each.

@@ -57,3 +57,46 @@ On a quiet host the p99 was 0.87 to 0.89 ms at 100,000 calls/s before, and 6.7 t
 A delay of 1 ms then takes ten to drain, and no loop is idle to steal. What starts the delays of 30 ms there was not traced. At 41 µs for a call, that rate would load the CPUs less than 200,000 calls/s do now.
 
 Polling has a price: at 100,000 calls/s the process uses 13 vCPUs instead of 8, while no other program needs them.
+
+## The trace, and loops that share a CPU
+
+The last section's open question was traced on a Xeon guest with Linux 7.3 and a tick of 4 ms. One build recorded the thread's CPU time, context switches and page faults for each batch that took over 0.9 ms.
+
+| Such batches in 3 s, with 4 loops at 75,000 calls/s (two thirds of their limit) | Count | Total, ms |
+|---|--:|--:|
+| Preempted | 90 | 186 |
+| Off the CPU without a switch: the hypervisor, or interrupts | 45 | 103 |
+| Moved to another thread by Go | 5 | 9 |
+| Computing, with or without page faults | 2 | 2 |
+| Blocked on a lock, or by a collection | 0 | 0 |
+
+`perf record -e sched:sched_switch -e sched:sched_waking` then showed for whom they waited. In 2 s, the server's threads had 610 waits of over 0.5 ms for a CPU, 826 ms in all. **98% of that time the CPU ran another thread of the
+server, and for 47% of it another of the server's CPUs was idle.** Go moves a loop to another thread at each yield and preemption. Linux often wakes that thread on an occupied CPU, presumably because it
+stops searching for an idle one in a busy cache domain (`SIS_UTIL`), and each then runs until a tick.
+
+A second cause explains the step from 1 to 30 ms. The server stopped being read-bound once half of its requests met a backlog. With one P for each CPU, a mutation in a system call then left a loop without a P. Two loops at 40,000 calls/s
+had 23% idle time in that state, and a p99 of 33 ms.
+
+| 2 loops at 40,000 calls/s, 84% of their limit; always read-bound; alternating phases of 2 s | p50 of reads, ms | p99 |
+|---|---|---|
+| Neither change | 0.35, 0.38, 0.22 | 6.9, 20, 10 |
+| `sched_yield` after each batch | 5.8, 6.1, 16 | 25, 25, 44 |
+| A loop on another's CPU moves to a free one | 0.30, 0.15, 0.12 | 101, 2.6, 2.7 |
+| Both (kept) | 0.17, 0.19, 0.11 | 2.8, 3.4, 1.6 |
+
+- **The yield alone is worse,** presumably because two loops that take turns on one CPU give the kernel no reason to move either. With the move, it lets a mutation's thread run within one batch.
+- **This is not the pinning of journal/event-loops.md.** No thread stays locked or keeps an affinity, so the kernel may still move a loop to any CPU that has no other, and idle loops still steal.
+- **The backlog no longer ends the read-bound state.** That rule protected another user's mutations from a flood, which the yield now does. Beside a flood of the render mix on one CPU, that user's `stat`, listing, and create
+  with unlink took 0.45, 1.8 and 5.9 ms, against 0.53, 2.7 and 12.7 before, and 0.39, 1.1 and 2.5 without a flood (medians, one run each).
+
+On 16 EPYC vCPUs, in three runs of 2.5 s from which the host withheld 26, 3 and 25 vCPU-seconds. The first and third counts include other measurements of the same run. Cells have the p50 and p99 of reads, and the p99 of the generator's own lag, in ms.
+
+| Render mix | First run | Second | Third |
+|---|---|---|---|
+| 100,000 calls/s | 0.16; **1.6**; 0.63 | 0.12; 0.65; 0.09 | 0.15; **2.1**; 1.0 |
+| 200,000 | 0.27; **3.7**; 0.95 | 0.17; **1.02**; 0.12 | 0.66; **25**; 2.5 |
+| 250,000 | 9.7; **47**; 1.8 | 0.30; **4.6**; 0.17 | 1.8; **26**; 0.80 |
+| The limit in that run, calls/s | 251,000 | 282,000 | 248,000 |
+
+**The aim is still missed.** On a quiet host the p99 at 250,000 calls/s fell from 29 and 32 ms to 4.6, in one run. That rate is 89% of the server's limit there, and all of it in the other two runs, in which even
+the generator's pinned threads ran a millisecond late. The p99 is 1 ms at 71% of the limit, so the aim needs a limit of 350,000 calls/s, or 44 µs for a call.

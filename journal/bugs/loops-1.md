@@ -46,6 +46,11 @@ in which only the server starves.
 - **Without the four busy processes, only the scenario that keeps its connections passed,** in one run each. After a reset and after a restart a read gave `ETIMEDOUT`, and 06d6d31 passed its one run of the reset.
   With 2,000 clients both passed, and their slowest calls took 26 s. The clients of 06d6d31 timed out against this server before the pause. That fits calls that age in the generator's
   run queue, but no trace has excluded the server.
+- **With the throttle of loops-2, the reset still failed on four shared CPUs, in four runs of four that reached their end, and a trace then excluded the server.** Each expired call belonged to a session that had read no frame for the 11 s before the
+  pause. At the pause, 2,400 to 2,700 of the clients' sockets had unread replies. The generator had 10,000 to 30,000 runnable goroutines, and a probe of its global queue took under a second, while the goroutine that
+  starts the callers did not run for 20 s. When a P's queue overflows, Go moves its older half to the end of the global one, so a goroutine can presumably lose any number of rounds, and one probe does not show that.
+- 06d6d31 failed a second run on four CPUs, which had other load, before the pause. At the same time this version passed the reset with `-server-cpus 1`, on four such CPUs; its slowest call took 46 s.
+- **Wrong guess: a convoy on the sessions' mutexes.** One dump had 52,000 goroutines waiting for them. Waking eight at each unlock instead of one changed nothing, and was not kept.
 - The server once had two Ps for each CPU, with which `rpc.IsSaturated` noticed a queue later. That was not the cause.
 
 ## Test
