@@ -87,8 +87,9 @@ need for their buffers. It is at least a fifth of the heap, and at a low rate at
 | Before, 32 vCPUs | | 136 | 130 |
 | With 192 MiB, 8 vCPUs | **142** | 89 | 93 |
 | With 192 MiB, 32 vCPUs | **159** | **103** | **106** |
+| With 128 MiB (kept), 8 vCPUs | **106** | 82 | 81 |
 
-The first column follows 78,000 or more opens a second, for which the heap has up to 1 GiB of headroom whatever it holds.
+The first column follows 75,000 or more opens a second, for which the heap has up to 1 GiB of headroom whatever it holds.
 
 ## The first second, again
 

@@ -75,7 +75,7 @@ server, and for 47% of it another of the server's CPUs was idle.** Go moves a lo
 stops searching for an idle one in a busy cache domain (`SIS_UTIL`), and each then runs until a tick.
 
 A second cause explains the step from 1 to 30 ms. The server stopped being read-bound once half of its requests met a backlog. With one P for each CPU, a mutation in a system call then left a loop without a P. Two loops at 40,000 calls/s
-had 23% idle time in that state, and a p99 of 33 ms.
+had 23% idle time and a p99 of 33 ms in a phase that, by its low CPU time for each call, was in that state.
 
 | 2 loops at 40,000 calls/s, 84% of their limit; always read-bound; alternating phases of 2 s | p50 of reads, ms | p99 |
 |---|---|---|

@@ -50,6 +50,7 @@ in which only the server starves.
   pause. At the pause, 2,400 to 2,700 of the clients' sockets had unread replies. The generator had 10,000 to 30,000 runnable goroutines, and a probe of its global queue took under a second, while the goroutine that
   starts the callers did not run for 20 s. When a P's queue overflows, Go moves its older half to the end of the global one, so a goroutine can presumably lose any number of rounds, and one probe does not show that.
 - 06d6d31 failed a second run on four CPUs, which had other load, before the pause. At the same time this version passed the reset with `-server-cpus 1`, on four such CPUs; its slowest call took 46 s.
+- On eight CPUs with other load, the scenario with a restart failed in the same way, after the generator had taken 62 s to start its callers. With `-server-cpus 2` on those CPUs it passed.
 - **Wrong guess: a convoy on the sessions' mutexes.** One dump had 52,000 goroutines waiting for them. Waking eight at each unlock instead of one changed nothing, and was not kept.
 - The server once had two Ps for each CPU, with which `rpc.IsSaturated` noticed a queue later. That was not the cause.
 
@@ -63,4 +64,4 @@ in which only the server starves.
 
 | Group | Severity | Trigger | Result | To avoid it |
 |---|---|---|---|---|
-| Outages and slow links | error or delay | One process has thousands of sessions with 256,000 calls in flight, and shares four CPUs or fewer with the server, as the load generator can | A session can miss its lease, and its calls then give `EIO`. After a pause of 10 s and a reconnection, a call can give `ETIMEDOUT` | Give the clients CPUs of their own |
+| Outages and slow links | error or delay | One process has thousands of sessions with 256,000 calls in flight, and shares four CPUs, or eight busy ones, with the server, as the load generator can | A session can miss its lease, and its calls then give `EIO`. After a pause of 10 s and a reconnection, a call can give `ETIMEDOUT` | Give the clients CPUs of their own |
