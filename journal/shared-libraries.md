@@ -48,4 +48,6 @@ Later, the call that checks the search before `..` gained a *continuation*: the 
 | With [cheaper upcalls](upcall-cost.md) | 30.6, 31.4, 29.6 |
 | And the continuation | 28.1, 26.7, 27.7 |
 
+On the idle EPYC guest a start now takes 3.1 times the local time ([upcall-cost.md](upcall-cost.md#result)).
+
 The kernel forgets a file within 10 s of its last use, and its pages with it. Keeping it longer would keep the server's holds and the page lease too.

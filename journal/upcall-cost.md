@@ -47,8 +47,58 @@ Two later changes have only counts:
 - **A worker that its caller has preempted gets no signal.** With five callers on three CPUs, interrupts fell from 0.70 to 0.19 for each upcall, in one run each. On the Xeon guest, whose interrupts are cheap, the rate stayed the same: 14,100 calls a second against 14,000, in eight runs each. A yield before the worker sleeps left 0.06, but gave 12,800. Beside busy loops the caller rarely preempts its worker, and 0.87 remain.
 - **The library omits its request after eight successful opens in a row.** The request saves all upcalls of an open that fails, and adds one to any other, so a loop of those was slower than through the mount.
 
-## More callers than CPUs
+## Result
 
-I looked for a lock that serializes 32 callers, but at these rates none does. Eight callers on five CPUs take 810 µs of CPU time for each `stat`, and 32 on 20 took 880. Under `nelfs run` the figures are 220 and 250. So the rate grows with the CPUs, and a shared CPU makes a call 2.4 times as costly as one that the caller has alone.
+Commit 0d8f6405 against 06d6d31 on the idle EPYC guest, by the method of docs/reference/performance.md; ms, as the median (range) of three alternating runs. Other clusters were measured at the same time, on other CPUs. Python starts without the wrapper script of earlier series, so the imports take 87 ms on a local disk instead of 329, and their ratios are not comparable with those.
 
-On a shared CPU the worker must sleep between upcalls, since a thread with the idle policy would starve. A BPF program can wake it only through an interrupt, and there are another 0.1 to 0.25 between CPUs for each upcall. The target of 100,000 calls a second allows 22 µs for each of nine upcalls, with the round trip. That is less than one of these interrupts and the two context switches take in this guest.
+| Job | Mount: 06d6d31 | Now | Ratio | `nelfs run`: 06d6d31 | Now | Ratio |
+|---|--:|--:|--:|--:|--:|--:|
+| Build | 1,768 (1,670–1,976) | 1,062 (1,000–1,068) | 0.60 | 1,027 (990–1,307) | 783 (750–788) | 0.76 |
+| Import | 1,455 (1,449–1,520) | 762 (652–805) | 0.52 | 675 (655–911) | 487 (480–537) | 0.72 |
+| Render | 1,029 (924–1,199) | 595 (554–690) | 0.58 | 753 (688–767) | 463 (456–471) | 0.61 |
+| Git | 1,224 (1,138–1,388) | 753 (705–845) | 0.62 | 985 (946–1,059) | 649 (646–701) | 0.66 |
+| Copy | 1,039 (1,033–1,161) | 694 (688–712) | 0.67 | 966 (900–1,024) | 617 (599–670) | 0.64 |
+| Extract | 774 (671–896) | 510 (465–524) | 0.66 | 738 (673–757) | 495 (466–632) | 0.67 |
+| Build, busy CPUs | 2,886 (2,778–2,916) | 2,156 (2,132–2,303) | 0.75 | 1,555 (1,515–1,666) | 1,346 (1,316–1,519) | 0.87 |
+| Import, busy CPUs | 2,809 (2,697–3,097) | 1,959 (1,911–2,321) | 0.70 | 1,184 (1,147–1,193) | 976 (960–1,052) | 0.82 |
+| Render, busy CPUs | 1,644 (1,546–1,699) | 1,325 (1,073–1,628) | 0.81 | 884 (798–891) | 824 (765–862) | 0.93 |
+| Build, 100 µs added | 2,098 (1,960–2,264) | 1,557 (1,465–1,561) | 0.74 | 1,608 (1,421–1,702) | 1,144 (1,092–1,187) | 0.71 |
+| Import, 100 µs added | 1,761 (1,750–1,943) | 1,057 (907–1,197) | 0.60 | 1,175 (1,128–1,201) | 843 (812–862) | 0.72 |
+| Render, 100 µs added | 1,240 (1,199–1,489) | 768 (624–858) | 0.62 | 955 (931–1,101) | 637 (592–655) | 0.67 |
+
+| Geometric mean; target | Mount | `nelfs run` |
+|---|--:|--:|
+| All six jobs | 0.61; 0.55 | 0.68; 0.6 |
+| The three that read | 0.57; 0.5 | 0.70; 0.55 |
+| Their time ÷ the [roofline](../docs/reference/benchmarks.md#jobs) | 3.7; 1.6 | 2.6; 1.3 |
+| The same on busy CPUs | 0.75; 0.7 | 0.87; 0.7 |
+| With 100 µs added | 0.65; 0.7 | 0.70; 0.7 |
+
+The floor of a path call is a bare TLS round trip and 30 µs, here 51 µs.
+
+| | Mount | ÷ floor | 06d6d31 | `nelfs run` | ÷ floor | 06d6d31 |
+|---|--:|--:|--:|--:|--:|--:|
+| `stat` in a loop, µs | 262 (224–277) | 5.1 | 358 | **114** (98–120) | 2.2 | 91 |
+| `open` and `close` in a loop, µs | 315 (259–322) | 6.2 | 458 | 287 (277–317) | 5.6 | 322 |
+| The mount's CPU time for a `stat` every 20 ms, µs | 495 (458–503) | | 2,715 | 303 (255–319) | | 2,222 |
+| 32 callers' `stat`, calls/s | **32,400** (31,600–32,600) | | 22,800 | **103,000** (102,000–109,000) | | 84,200 |
+| A second start of `rustc -vV`, ms; 9.2 on a local disk | **28.8** (27.1–32.7) | | 172 | **30.8** (25.6–32.6) | | 170 |
+
+An idle mount takes 0.065% of a CPU, against 0.65%. A loop of `open`, `read` and `close` under `nelfs run` takes 440 µs (393–502), against 418 (402–427).
+
+## What stands in the way
+
+- **Reading jobs.** Under `nelfs run` an import spends about 150 µs on each round trip beyond its local time, where the roofline allows 55. Of the mount's CPU time in the three jobs, half is polling for the server and 7% is the send. No function outside those has over 5%. Through the mount three more upcalls add about 100 µs. Only a lease on names would remove them.
+- **A loop of `stat` under `nelfs run`** is a quarter slower than with [the channel](library-channel.md), which made no upcall.
+- **Busy CPUs.** A worker there must sleep between upcalls, since a thread with the idle policy would starve. A BPF program can wake it only through an interrupt, of about 20 µs in this guest, and sends 0.87 for each upcall. The channel of 06d6d31 needed none, so `nelfs run` gains least.
+- **`rustc`.** Its loader makes 125 path calls of five upcalls each, which no library can intercept. Twice the local time would allow 75 µs for each, with its round trip.
+- **32 callers.** I looked for a lock that serializes them, and found none that explains the gap. On 20 CPUs, with one file:
+
+| Callers | Mount, calls/s | µs of a CPU for each | `nelfs run`, calls/s | µs |
+|--:|--:|--:|--:|--:|
+| 4 | 13,400 | 299 | 31,500 | 127 |
+| 8 | 23,400 | 343 | 49,600 | 161 |
+| 16 | 35,700 | 448 | 90,600 | 177 |
+| 32, with 256 files | 32,400 | 617 | 103,000 | 194 |
+
+One caller's 262 and 114 µs would allow 76,000 and 175,000 calls a second, so both targets need a cheaper call even without contention. Sharing a CPU then costs more than any lock: eight callers on only five CPUs took 810 and 220 µs in the table of variants. From 4 to 16 callers a call gets 1.4 to 1.5 times slower, with one upcall as with nine. That part is not explained; the virtual CPUs may share cores.
