@@ -88,7 +88,7 @@ An idle mount takes 0.065% of a CPU, against 0.65%. A loop of `open`, `read` and
 
 ## What stands in the way
 
-- **Reading jobs.** Under `nelfs run` an import spends about 150 µs on each round trip beyond its local time, where the roofline allows 55. Of the mount's CPU time in the three jobs, half is polling for the server and 7% is the send. No function outside those has over 5%. Through the mount three more upcalls add about 100 µs. Only a lease on names would remove them.
+- **Reading jobs.** Under `nelfs run` an import spends about 150 µs on each round trip beyond its local time, where the roofline allows 55. Of the mount's CPU time in the three jobs on the Xeon guest, half is polling for the server, 7% the send and 6% the reply to the kernel. Nothing else has over 5%. Through the mount three more upcalls add about 100 µs. Only a lease on names would remove them.
 - **A loop of `stat` under `nelfs run`** is a quarter slower than with [the channel](library-channel.md), which made no upcall.
 - **Busy CPUs.** A worker there must sleep between upcalls, since a thread with the idle policy would starve. A BPF program can wake it only through an interrupt, of about 20 µs in this guest, and sends 0.87 for each upcall. The channel of 06d6d31 needed none, so `nelfs run` gains least.
 - **`rustc`.** Its loader makes 125 path calls of five upcalls each, which no library can intercept. Twice the local time would allow 75 µs for each, with its round trip.
