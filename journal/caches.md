@@ -172,7 +172,7 @@ Its machines were noisier than those of the run with one validation in flight, s
 | The mix, operations/s | 17,400 (14,100–31,300) | 15,600 (12,300–21,900) | 0.9 | 370–950 µs |
 | Reads of 1 MiB, MiB/s | 866 (718–1,160) | 2,041 (1,387–2,856) | 2.4 | 2.4–4.5 ms |
 
-No cache was saturated by metadata: the four used 2.0 to 2.7 CPUs together. At 290 µs for each `stat`, the 27 CPUs of the mounts cannot exceed 93,000 a second, which is 2.2 times the best run of one server.
+No cache was saturated by metadata: the four used 1.8 to 2.7 CPUs together. At 290 µs for each `stat`, the 27 CPUs of the mounts cannot exceed 93,000 a second, which is 2.2 times the best run of one server.
 `BenchmarkSessions` suffered more in the same runs: 13,000 to 55,000 `stat` calls/s with four caches, and 25,000 to 35,000 without, while its generator took 220 to 920 µs for each call. The primary executed 1.3 to 1.6% of the render mix.
 
 ### Where a cache's time goes

@@ -162,9 +162,12 @@ func TestPausedCacheDelaysCallsBrieflyUnderCongestion(t *testing.T) {
 		serverName, latency := m.measureCall(request)
 		require.NotEqual(t, owners[0], serverName)
 		require.LessOrEqual(t, latency, congestedRoundTrip+maxFailoverTime)
-		for range 50 {
-			_, latency := m.measureCall(newLookup())
-			require.Equal(t, congestedRoundTrip, latency, "the cache is not avoided")
+		var results []<-chan callResult
+		for range 50 { // more than a run of calls, all before the timeout
+			results = append(results, m.startCall(newLookup()))
+		}
+		for _, done := range results {
+			require.Equal(t, congestedRoundTrip, (<-done).latency, "the cache is not avoided")
 		}
 		f.requireNoHolds()
 	})
