@@ -66,4 +66,11 @@ A guest with two CPUs stopped in `RingOffsetsWithReusedEntry` with `Oops: int3` 
 
 ## A timeout of an emulated catch-up
 
-`quota_suspension_reaches_other_volume.py` once waited 300 s in vain for `volume wait-sync`, on 6.1 with two emulated CPUs on a saturated host. That run kept no server logs, so its cause is unknown. With logs, the standby was in sync after 39 s and 75 s, and after 72 s with release 06d6d31. Of the 75 s, the catch-up took 16 s; the rest passed before it began, while the etcd members joined.
+`quota_suspension_reaches_other_volume.py` once waited 300 s in vain for `volume wait-sync`, on 6.1 with two emulated CPUs on a saturated host. That run kept no server logs, so its cause is unknown. With logs, the standby was in sync after 39 s and 75 s, and after 72 s with release 06d6d31. Of the 75 s, the catch-up took 16 s; the rest passed before it began, while the etcd members joined. A later run on four emulated CPUs passed in 105 s. A script whose set-up fails now prints the end of its hosts' logs.
+
+## Starved guests
+
+| Failure | Cause |
+|---|---|
+| On 6.12, an append of 5 MiB got `ETIMEDOUT` in `LargeAppendsAreContiguous` | The four emulated CPUs got half of one CPU of the host. With two emulated CPUs on two of their own, the whole conformance suite passed |
+| On 6.1, the server did not start within 2 minutes | The guest counted 1,922 s in under 3 minutes of the host. Probably it calibrated its TSC while the host had preempted it; that was not traced. `tsc=reliable` turns off the check that would notice it |
