@@ -273,7 +273,8 @@ func TestSnapshotOutlastsMove(t *testing.T) {
 	store1.run("volume", "add", "--allow-unsafe-file-system", "showA", store2.createShow())
 	store1.run("snapshot", "create", "showA", "before")
 	store1.run("volume", "move", "--allow-unsafe-file-system", "showA", store3.createTree("showA"))
-	require.NoError(t, os.RemoveAll(store2.getPath("disk")))
+	// The command does not wait for store2 to close its replica, which can still create a state file.
+	waitUntil(t, func() error { return os.RemoveAll(store2.getPath("disk")) })
 	store1.run("snapshot", "create", "showA", "after")
 	ws1 := store1.startWorkstation("ws1", "nelfs:/.snapshots/showA/before")
 	require.Equal(t, "frame", ws1.runScript("cat $MOUNT/shot"))
