@@ -45,7 +45,7 @@ A snapshot on the primary alone is lost with that server, which is when it is ne
 
 ## Measurements
 
-Single runs on a busy machine. No volume with millions of files was tried; nothing in the pause depends on their number.
+Single runs on a busy machine, before the pause made new mutations wait ahead of their locks.
 
 | What | Result |
 |---|---|
@@ -56,6 +56,21 @@ Single runs on a busy machine. No volume with millions of files was tried; nothi
 | The index process | 34 MiB resident, with the pages of the binary that it shares |
 
 A wrong guess: a read-only volume's state would be small by itself. It took 88 MiB, for reserves that only a writable tree needs.
+
+### A million files
+
+Commit 74bacf54, on two CPUs of a busy machine, in three alternating runs. Each volume is an ext4 image of empty files, 1,000 to a directory, on XFS. The storage
+command freezes it and runs `cp --reflink=always`. The writer creates 4 KiB files serially through a mount. The number of files makes no difference.
+
+| Milliseconds | 1,000 files | 1,000,000 files |
+|---|---|---|
+| The pause that `nelfs snapshot create` reports, idle | 112, 112, 108 | 119, 95, 98 |
+| The same beside the writer | 122, 129, 98 | 116, 87, 124 |
+| The writer's slowest file | 129, 137, 157 | 134, 90, 212 |
+| The whole command, beside the writer | 277, 259, 222 | 308, 193, 263 |
+| The first `ls` of 1,000 names in that snapshot | 296, 307, 258 | 265, 242, 304 |
+
+A million files on LVM, and a mirrored volume of that size, were not timed.
 
 ## Gaps
 
