@@ -70,6 +70,9 @@ command freezes it and runs `cp --reflink=always`. The writer creates 4 KiB file
 | The whole command, beside the writer | 277, 259, 222 | 308, 193, 263 |
 | The first `ls` of 1,000 names in that snapshot | 296, 307, 258 | 265, 242, 304 |
 
+With thin LVM on Linux 6.1, in an emulator with two of those CPUs and a nearly empty volume, `TestSnapshotOnLVM` paused for 1.16, 1.73, **2.05** and 1.03 s on db93fd2c. Much of that is the emulator's:
+alternately in one guest, `lvcreate --snapshot` alone took 1.18, 0.92, 1.52 and 0.86 s, and the pause 1.72, 0.79, 1.77 and 1.92 s. No machine with a real device-mapper was available.
+
 A million files on LVM, and a mirrored volume of that size, were not timed.
 
 ## Gaps
