@@ -1,23 +1,24 @@
-# suites-9: a test removed a replica that its server was still closing
+# suites-9: a server wrote to the state directory of a replica that it had lost
 
 State: fixed
 
 ## Found by
 
-`TestSnapshotOutlastsMove`, once in `.ci/run`. It was not reproduced, so the cause is from reading.
+`TestSnapshotOutlastsMove`, once in `.ci/run`.
 
 ## Symptom
 
-The test's `os.RemoveAll` of the former server's disk gave `ENOTEMPTY` for the state directory.
+Just after `volume move` had returned, removing the source's state directory gave `ENOTEMPTY`.
 
 ## Cause
 
-`volume move` returns once the new server has the volume alone. The former one closes its replica when it gets the new map, and until then can create a file there, such as its journal of changes.
+The monitor of [slow replicas](../slow-replicas.md) sampled for 3 s after its last reader, and each sample created its probe file again.
+The command also waits only 2 s for a server that loses its replica, since that may be dead, and then warns. That remains.
 
 ## Fix
 
-The test repeats the removal until it succeeds.
+The end of a replica's role stops the monitor, and waits up to a second for a running probe. Repeating the removal in the test was tried first, and withdrawn, since an administrator meets the same error.
 
 ## Test
 
-The same, which meets the race rarely.
+`TestStoppedMonitorWritesNoProbe`. `TestSnapshotOutlastsMove` checks after 2 s that nothing has come back in the emptied state directory, and fails without the fix.

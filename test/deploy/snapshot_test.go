@@ -2,11 +2,13 @@ package deploy
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -273,8 +275,11 @@ func TestSnapshotOutlastsMove(t *testing.T) {
 	store1.run("volume", "add", "--allow-unsafe-file-system", "showA", store2.createShow())
 	store1.run("snapshot", "create", "showA", "before")
 	store1.run("volume", "move", "--allow-unsafe-file-system", "showA", store3.createTree("showA"))
-	// The command does not wait for store2 to close its replica, which can still create a state file.
-	waitUntil(t, func() error { return os.RemoveAll(store2.getPath("disk")) })
+	formerState := store2.getPath("disk/showA.nelfs")
+	require.NoError(t, errors.Join(os.RemoveAll(formerState), os.Mkdir(formerState, 0o700)))
+	time.Sleep(2 * time.Second) // A replica's monitor writes once a second.
+	require.NoError(t, os.Remove(formerState), "the source still writes to its state directory")
+	require.NoError(t, os.RemoveAll(store2.getPath("disk")))
 	store1.run("snapshot", "create", "showA", "after")
 	ws1 := store1.startWorkstation("ws1", "nelfs:/.snapshots/showA/before")
 	require.Equal(t, "frame", ws1.runScript("cat $MOUNT/shot"))

@@ -37,6 +37,8 @@ func (d *unmirroredDisk) EndLargeWrites() {
 	d.largeWrite.Wait()
 }
 
+func (*unmirroredDisk) StopMonitor() {}
+
 func (d *unmirroredDisk) Detach(error) {
 	d.EndLargeWrites()
 	d.isAttached.Store(false)

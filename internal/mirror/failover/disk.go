@@ -61,6 +61,9 @@ func (d Disk) AcceptRollback() error {
 // Detach implements Storage.
 func (d Disk) Detach(cause error) { d.Server.Detach(d.Name, cause) }
 
+// StopMonitor implements Storage.
+func (d Disk) StopMonitor() { d.Monitor.Stop() }
+
 // ReadMarker implements Storage.
 func (d Disk) ReadMarker() (string, error) {
 	key, err := os.ReadFile(filepath.Join(d.Options.StateDirectory, markerName))

@@ -202,6 +202,8 @@ func (p *modelProcess) ReadMarker() (string, error) {
 	return p.server.disk.marker, nil
 }
 
+func (*modelProcess) StopMonitor() {}
+
 func (p *modelProcess) WriteMarker(key string) error {
 	defer p.lock()()
 	if p.isDead {

@@ -98,6 +98,7 @@ func startRole(m *Manager, name string, settings config.ServerVolume, a assignme
 }
 
 func (r *role) run(ctx context.Context) (err error) {
+	defer r.storage.StopMonitor()
 	defer r.storage.Detach(nil)
 	defer r.markStarted()
 	for delay, lastFailure := minReopenDelay, ""; ctx.Err() == nil; {

@@ -23,6 +23,8 @@ type Storage interface {
 	OpenStandby() (Standby, error)
 	AcceptRollback() error
 	Detach(cause error)
+	// StopMonitor is the last call. Afterwards nothing writes to the state directory.
+	StopMonitor()
 	// ReadMarker returns the etcd key that governs this copy, or "" if none does.
 	ReadMarker() (string, error)
 	// WriteMarker is durable.

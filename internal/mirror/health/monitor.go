@@ -24,6 +24,8 @@ const (
 	maxSampleAge = time.Minute
 	// hangTimeout is how long a probe takes before its disk counts as hung.
 	hangTimeout = 10 * time.Second
+	// stopTimeout keeps a hung disk from blocking Stop.
+	stopTimeout = time.Second
 	// A write, and sectorsPerUnit, each count as one unit of work. A read counts as several, since no cache of the device absorbs it.
 	unitsPerRead   = 4
 	sectorsPerUnit = 256
@@ -35,9 +37,11 @@ type Monitor struct {
 
 	mu         sync.Mutex // never held during I/O
 	isRunning  bool
+	isStopped  bool
 	readAt     time.Time
 	sampledAt  time.Time
-	probeStart time.Time // zero unless a probe is running
+	probeStart time.Time     // zero unless a probe is running
+	probeDone  chan struct{} // closed when the latest probe has ended
 	samples    []Report
 	report     Report
 }
@@ -76,19 +80,49 @@ func (m *Monitor) CheckHang() error {
 	return fmt.Errorf("its disk hangs or is frozen: it has completed no flush since %s", m.probeStart.Format(time.DateTime))
 }
 
-func (m *Monitor) setProbeStart(start time.Time) {
+// Stop ends the probes for good, so that the state directory can be deleted. It waits up to stopTimeout for a running one, and accepts a nil Monitor.
+func (m *Monitor) Stop() {
+	if m == nil {
+		return
+	}
+	m.mu.Lock()
+	m.isStopped = true
+	probeDone := m.probeDone
+	m.mu.Unlock()
+	if probeDone != nil {
+		select {
+		case <-probeDone:
+		case <-time.After(stopTimeout):
+		}
+	}
+}
+
+// beginProbe reports whether a probe may start. If so, endProbe must follow.
+func (m *Monitor) beginProbe(start time.Time) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.probeStart = start
+	if !m.isStopped {
+		m.probeStart, m.probeDone = start, make(chan struct{})
+	}
+	return !m.isStopped
+}
+
+func (m *Monitor) endProbe() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.probeStart = time.Time{}
+	close(m.probeDone)
 }
 
 func (m *Monitor) run() {
 	defer processStalls.start()()
 	for {
 		start, stallTime, device := time.Now(), processStalls.readTotal(), m.readDeviceCounters()
-		m.setProbeStart(start)
+		if !m.beginProbe(start) {
+			return
+		}
 		err := m.writeProbe()
-		m.setProbeStart(time.Time{})
+		m.endProbe()
 		sample := Report{FlushTime: time.Since(start)}
 		time.Sleep(sampleInterval - sample.FlushTime)
 		sample.ServiceTime = m.readDeviceCounters().getServiceTime(device)
