@@ -76,3 +76,8 @@ All misses took 84, 75 and 83 µs against 155, 90 and 89.
 
 On the Xeon, the kernel has half of a call. Sending takes 16%, receiving 5%, the open 8%, the other file calls about 6%, mutations and first reads 9%, and the prefetch 4%. No other function has 3.5%.
 The aim needs a quarter less, which is half of all the time in user space.
+
+Go's profile-guided optimization, with a profile of the render and build mixes, gave 35.7, 34.2 and 36.4 µs against 36.9, 35.1 and 38.6, in alternating runs on 2 Xeon vCPUs: 3 to 6%. It was not kept,
+since every build of `cmd/nelfs` would compile all packages a second time.
+
+On quiet hosts the saturated server took 54 and 60 µs, against 52 and 56 before it stayed read-bound under saturation. That may cost about 5%; the two versions were not compared on one quiet machine.

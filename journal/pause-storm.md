@@ -135,3 +135,5 @@ The price: under such congestion, the reads of a workstation with four waiting m
 **The aim of 5 s is met, and 06d6d31 is still faster or equal:** 2.8 s here and 3.9 s in the previous section. It has about 31,000 mutations to execute, and this version 50,000.
 With every connection reset, latency was normal after 4.4 s on the 32 vCPUs, with the limit of two. Both versions' runs with a restart were stopped unfinished after 60 to 65 s, on a host that withheld over 600 vCPU-seconds from each.
 On 8 busy vCPUs that scenario **failed** with `ETIMEDOUT` (journal/bugs/loops-1.md). With two of them for the server alone it passed, and was normal after 17.6 s.
+
+On a quieter host with 32 vCPUs, e25542ed was normal after 3.1 s with connections kept. After a restart it took **5.7 s**, of which 1.1 until it served, and 06d6d31 took 7.2 (one run each).

@@ -100,3 +100,5 @@ On 16 EPYC vCPUs, in three runs of 2.5 s from which the host withheld 26, 3 and 
 
 **The aim is still missed.** On a quiet host the p99 at 250,000 calls/s fell from 29 and 32 ms to 4.6, in one run. That rate is 89% of the server's limit there, and all of it in the other two runs, in which even
 the generator's pinned threads ran a millisecond late. The p99 is 1 ms at 71% of the limit, so the aim needs a limit of 350,000 calls/s, or 44 µs for a call.
+
+One more run on a quiet host, of e25542ed, had a p99 of **1.5 ms** at 200,000 calls/s and **2.1 ms** at 250,000. Its closed loop reached only 253,000 a few seconds earlier, so that underestimates the limit, or the host's speed changed.
