@@ -371,6 +371,48 @@ Each stop took at most 1.2 s.
 The rows for validations and mutations are medians of three runs on an idle 32-vCPU EPYC guest, with their ranges: `go test ./test/scale -full -duration 1s`, with `-run TestValidationRate -server-cpus 4 -clients 2000`
 and `-run TestMutationRateWithCaches -server-cpus 8 -clients 1000`.
 
-## The last comparison
+## A repetition on busier machines
 
 **The question.** On the final code, how many times as fast as 06d6d31 is each phase with 4,000 mounts, in three alternating runs of each, and has the tail shrunk? The cluster is that of the previous section, for the same reason.
+
+**The answer.** Not settled: there is **one run of 33e721c5, between two of 06d6d31**. Hypervisors took so much of these machines that a run lasted 6 to 10 minutes instead of 2.5 to 5, and the time for the other three ran out.
+Every result was right. Against the mean of those two, half of the workers were 3.3 times as fast in all, and **the last 2.2 times**. Both are below the previous section's, and every target but the load's median and 90% is missed.
+
+A bare round trip took 2.4 to 3.1 ms instead of 1.4, and one worker alone 5.5, 11.8 and 18.4 s in the three runs, so the machines got slower throughout. In the run of 33e721c5, all 13 servers gave 313,000 bare requests/s and 6,060 MiB/s.
+The second run of 06d6d31 measured the bare network for 20 ms instead of 1 s; no limit below is from it.
+
+| Seconds: 50%; 90%; last | 06d6d31 | 33e721c5 | 06d6d31 | Times as fast, against the mean | Limit, 13 servers | Last ÷ limit |
+|---|--:|--:|--:|--:|--:|--:|
+| Launch | 92.7; 99.5; 133 | 36.1; 45.6; 79.6 | 148; 155; 178 | 3.3; 2.8; **2.0** | 12.7 | 6.3 |
+| Compile | 87.2; 92.4; 116 | 26.1; 30.6; 50.3 | 96.4; 99.7; 110 | 3.5; 3.1; **2.2** | 9.7 | 5.2 |
+| Load | 29.4; 34.0; 35.6 | 3.83; 5.03; 8.36 | 26.3; 30.5; 35.9 | 7.3; 6.4; **4.3** | 1.9 | 4.4 |
+| Publish | 12.7; 13.6; 14.2 | 13.2; 13.6; 14.5 | 31.4; 33.6; 34.1 | 1.7; 1.7; 1.7 | 2.0 | 7.2 |
+| Total | 222; 240; 300 | 79.2; 94.8; 153 | 302; 318; 358 | 3.3; 2.9; 2.2 | 26.3 | 5.8 |
+
+| Round trip, ms: p50; p99 | Launch | Compile | Load | Publish |
+|---|--:|--:|--:|--:|
+| 33e721c5 | 28; 260 | 25; 216 | 22; 331 | 319; 5,500 |
+| 06d6d31 | 91–118; 199–646 | 93–128; 449–491 | 130–143; 482–487 | 696–1,710; 3,730–11,000 |
+
+Up to the 90%, workers of 33e721c5 computed for under 1% of their time, and waited for servers for 97 to 100%. Its hosts:
+
+| Phase | Host | nelfs | Other | Kernel network | Disk wait | Hypervisor | Idle | MiB/s sent |
+|---|---|--:|--:|--:|--:|--:|--:|--:|
+| Launch | The `software` primary | 11% | 6% | 2% | 1% | **45%** | 35% | 3.6 |
+| | Its 12 caches | 6–11% | 2–12% | 1–4% | 0% | 6–61% | 30–72% | 2–18 |
+| | Median workstation | 9% | 7% | 1% | 0% | 20% | 62% | 1.3 at most |
+| | Busiest workstation | 21% | 1% | 2% | 0% | **60%** | 16% | 0.4 at most |
+| Compile | The `software` primary | 9% | 5% | 2% | 0% | **42%** | 41% | 3.6 |
+| | Its 12 caches | 7–14% | 1–13% | 1–3% | 0–1% | 5–61% | 28–70% | 1–6 |
+| | Median workstation | 14% | 9% | 2% | 0% | 17% | 59% | 0.5 at most |
+| | Busiest workstation | 20% | 0% | 1% | 0% | **65%** | 14% | 0.4 at most |
+| Load | `show0`'s primary | 21% | 15% | 4% | 0% | 20% | 40% | 52 |
+| | Median workstation | 12% | 9% | 2% | 0% | 20% | 57% | 5.0 at most |
+| Publish | `show0`'s primary | 18% | 13% | 4% | 1% | 2% | 61% | 25 |
+| | Its standby | 12% | 3% | 1% | 3% | **62%** | 19% | 23 at most |
+
+**Why the last were last.** In the three reading phases they were on two to four workstations that had lost 43 to 65% of their CPU time, and were 12 to 27% idle. In the publish they were the mirrored show's, whose standby had lost 62%.
+Everybody else also waited for validations at a primary that had lost 45%; in the two launches of 06d6d31 it had lost 1% and 34%.
+
+**A loss of speed in the code is not ruled out by this run.** On quieter machines, 74bacf54 had taken 18.0; 19.9; 30.8 s for the launch, 11.0; 13.2; 18.8 for the compile, 2.61; 2.96; 3.99 for the load and 3.39; 3.80; 3.86 for the publish, which equals the previous section's.
+That was one run without 06d6d31 beside it, in [farm-limits.md](farm-limits.md), which also shows [what stands in the way](farm-limits.md#a-workstations-cpu-time). No later commit has had a quiet run with 4,000 mounts.
