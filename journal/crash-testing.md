@@ -109,3 +109,21 @@ Linux 7.3, ext4 and XFS together. None of these runs had a failure.
 
 Quotas were checked once on Debian's Linux 6.1, with block and inode limits on ext4 and XFS: appends, creates and mkdir gave
 `EDQUOT` and left nothing behind, and `rm` gave the space back.
+
+## Long runs after release 06d6d31
+
+Linux 7.3, on a machine that other work kept busy. The commits differ because the runs took two hours.
+
+| Run | Commit | Size | Result |
+|---|---|---|---|
+| `TestCrashAtEveryStep -depth 2` | 74bacf54 | 40,203 trials: 4,490 crashed in a checkpoint, and 26,521 again in recovery | Passed |
+| `TestFailoverAtEveryStep -depth 2` | 74bacf54 | 11,090 trials | Passed |
+| `TestFailoversDuringRandomSequences -crashes 1000` | 74bacf54 | Six runs | Passed |
+| `internal/storage/wal -seeds 20` | 2b9b1594 | | Passed |
+| `make test-power-loss` | 74bacf54, bf902ebb | Eight clusters with 125 power losses each | Passed |
+| `make test-failover`: `TestFaultsUnderLoad` | c4d61594 | 560 failovers: p99 2.08 s, slowest 4.76 s. 308 other faults: 3.76 s, 5.1 s | Passed |
+| Its other lines | 2b9b1594, bf902ebb | | Passed |
+| The long reproductions | 28cc7578; those for older kernels c4d61594 | 332 scripts, 13 at a time on four CPUs | Found [suites-3](bugs/suites-3.md) and [suites-6](bugs/suites-6.md) |
+| `make test-injected-bugs`, without the caches' three lines | 28cc7578, c4d61594 | 228 cases | Two were missed: [suites-5](bugs/suites-5.md), [suites-8](bugs/suites-8.md) |
+| The annotation and conformance suites on 6.1 and 6.12 | 28cc7578 | | Passed |
+| The permission and program suites on those kernels | bf902ebb and just before | Incomplete | [suites-7](bugs/suites-7.md), and [timeouts](old-kernels.md#starved-guests) |
