@@ -13,7 +13,10 @@ No call failed, every file, line and count was right, and the replicas were equa
 
 `make test-release-upgrade` passed on db93fd2c with `JOB_COUNT=1` on two CPUs: 10 of 10 scenarios and 20 scripts, with 2 expected failures.
 
-An earlier run of it, on 74bacf54 or just after, failed and was stopped. Two scenarios ran at once on those CPUs, beside a cold Go build, `mandb` and another test's clusters. In `rolling:xfs`, steps of 9 s took 45 and 81 s,
+On 046da4b9, with four CPUs, the 10 scenarios and 20 scripts passed again, but **the target failed**: in `silent_successor_leaves_stale_pages.py`, the script of the open bug
+[handoffs-5](bugs/handoffs-5.md), `nelfs upgrade` had not returned 60 s after its new process got SIGSTOP. The script expects it to give up after 10 s. The cause is not traced, and the mount's log was overwritten.
+
+An earlier run of the target, on 74bacf54 or just after, failed and was stopped. Two scenarios ran at once on those CPUs, beside a cold Go build, `mandb` and another test's clusters. In `rolling:xfs`, steps of 9 s took 45 and 81 s,
 four `flock` calls got `ECONNABORTED`, and `volume compare` exited with 1 because no majority of etcd answered in time. No check of data had failed before that. Starvation is the likely cause, but the hosts' logs were not kept, so it is not shown.
 
 ## What was wrong

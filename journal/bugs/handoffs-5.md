@@ -26,7 +26,7 @@ Not tried:
 
 ## Test
 
-`silent_successor_leaves_stale_pages.py` is expected to fail.
+`silent_successor_leaves_stale_pages.py` is expected to fail. In one of two recent runs its set-up failed instead: `nelfs upgrade` had not returned 60 s after the SIGSTOP (046da4b9). That is not traced. The signal may have arrived after the old process had given the mount up.
 
 ## Known issue
 
