@@ -119,6 +119,7 @@ Linux 7.3, on a machine that other work kept busy. The commits differ because th
 | `TestCrashAtEveryStep -depth 2` | 74bacf54 | 40,203 trials: 4,490 crashed in a checkpoint, and 26,521 again in recovery | Passed |
 | `TestFailoverAtEveryStep -depth 2` | 74bacf54 | 11,090 trials | Passed |
 | `TestFailoversDuringRandomSequences -crashes 1000` | 74bacf54 | Six runs | Passed |
+| `TestCrashesDuringRandomSequences -crashes 1000` | bf902ebb | Six runs | Passed |
 | `internal/storage/wal -seeds 20` | 2b9b1594 | | Passed |
 | `make test-power-loss` | 74bacf54, bf902ebb | Eight clusters with 125 power losses each | Passed |
 | `make test-failover`: `TestFaultsUnderLoad` | c4d61594 | 560 failovers: p99 2.08 s, slowest 4.76 s. 308 other faults: 3.76 s, 5.1 s | Passed |

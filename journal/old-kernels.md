@@ -74,4 +74,4 @@ A guest with two CPUs stopped in `RingOffsetsWithReusedEntry` with `Oops: int3` 
 |---|---|
 | On 6.12, an append of 5 MiB got `ETIMEDOUT` in `LargeAppendsAreContiguous` | The four emulated CPUs got half of one CPU of the host. With two emulated CPUs on two of their own, the whole conformance suite passed |
 | On 6.1, the server did not start within 2 minutes | The guest counted 1,922 s in under 3 minutes of the host. Probably it calibrated its TSC while the host had preempted it; that was not traced. `tsc=reliable` turns off the check that would notice it |
-| Timeouts in `TestLocalSocketsRefuseConfinedRoot` on both kernels, in `TestRevocationBypassesSSSDCache` on 6.1, and on 6.12 in `TestRevocationUnderLoadThroughCaches`, the set-up of `TestRootInUserNamespaceOverridesOnlyItsOwnFiles`, and `TestPrograms` (ccache, rsync, python) | Not established. Each guest's four CPUs had about one CPU of the host or less, and none of these tests has been completed with more |
+| Timeouts in `TestLocalSocketsRefuseConfinedRoot` on both kernels, in `TestRevocationBypassesSSSDCache` on 6.1, and on 6.12 in `TestRevocationUnderLoadThroughCaches`, the set-up of `TestRootInUserNamespaceOverridesOnlyItsOwnFiles`, and `TestPrograms` (ccache, rsync, python) | Not established. Each guest's four CPUs had about one CPU of the host or less. A second run of the revocation test passed on both kernels, which explains nothing |
