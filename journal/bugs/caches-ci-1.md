@@ -4,7 +4,7 @@ State: fixed
 
 ## Found by
 
-Five tests of `internal/server` and `internal/server/cache`, which failed within the same 5 s beside other test runs.
+Five tests of `internal/server` and `internal/server/cache`, which failed within the same 5 s beside other test runs. `TestFeedHasEveryChange` failed likewise in a `make test` on two CPUs.
 
 ## Symptom
 
@@ -21,4 +21,4 @@ Only the four tests that change mounts watch the real table.
 
 ## Test
 
-With 1,500 inherited mountpoints removed at 1 ms intervals, `TestFillPrecedesChangeThatOverlapsIt` failed within ten runs before the fix, and in none after it. That experiment is not in the suite.
+With 1,500 inherited mountpoints removed at 1 ms intervals, `TestFillPrecedesChangeThatOverlapsIt` failed within ten runs before the fix, and in none after it. `TestFeedHasEveryChange` failed 3 of 3 such runs before, and none of 3 after. That experiment is not in the suite.
