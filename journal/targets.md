@@ -88,4 +88,14 @@ MIRRORED_ROW
 | `RWF_DSYNC` | None without FUA, and no device with FUA was measured |
 | Large writes over several connections | None |
 
-PEERS_SECTION
+## Twice the best peer
+
+[peers.md](peers.md) has the runs. Pairs are the mount and `nelfs run`.
+
+| Case | Speed ÷ the best peer's | What stands in the way |
+|---|---|---|
+| A real build | **1.4** and 2.2 | About 950 round trips for each object file. The mount's upcalls add 11 s to 21 |
+| Its no-op `make`; imports | **0.53 and 0.67; 0.28 and 0.37** | Serial lookups, which the peers answer from the workstation's kernel |
+| The generated build, and the render | **0.82 to 1.0** | The same |
+| Git, copy and extract | **0.40 to 0.66** | Four flushes and up to 17 round trips for each file. The peers answer before a change is durable |
+| The server, against NFS-Ganesha | 2.1 to 2.3 in calls/s; **0.92 to 1.1** in calls for each CPU second | Ganesha leaves half of its CPUs idle. nelfs also has TLS, and the kernel checks each path |
