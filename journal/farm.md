@@ -416,3 +416,7 @@ Everybody else also waited for validations at a primary that had lost 45%; in th
 
 **A loss of speed in the code is not ruled out by this run.** On quieter machines, 74bacf54 had taken 18.0; 19.9; 30.8 s for the launch, 11.0; 13.2; 18.8 for the compile, 2.61; 2.96; 3.99 for the load and 3.39; 3.80; 3.86 for the publish, which equals the previous section's.
 That was one run without 06d6d31 beside it, in [farm-limits.md](farm-limits.md), which also shows [what stands in the way](farm-limits.md#a-workstations-cpu-time). No later commit has had a quiet run with 4,000 mounts.
+
+## The code after the last tuning
+
+**The question.** Did the changes after 74bacf54 cost speed with 4,000 mounts, or did the machines? The same cluster on fresh machines, with 06d6d31 between the runs.
