@@ -192,8 +192,10 @@ two largest parts are promises: the kernel checks each call as its user, and for
 I took that for the cause, before I saw that this benchmark has 256 directories. A journal of 512 MiB gave 27,500 against 27,400, a sync after every 65,536 changes 26,400, and 2,048 tokens with those 21,700.
 
 **Mirrored**, `TestMirroredMutationRate -full -network-delay 0 -duration 3s` gave **14,600** a second (14,200–15,000), at 503 µs on the primary, 206 on the standby and 227 in the generator. At 30,000 those need 28 of the 32 vCPUs.
-That test does have 4,000 directories, and two such journals on one disk. The first series had 17,900, and **why this one is lower is not known**: the two did not alternate there. On five CPUs of the Xeon guest, with 2,000 callers,
+That test does have 4,000 directories, and two such journals on one disk. The first series had 17,900, but the two did not alternate there. On five CPUs of the Xeon guest, with 2,000 callers,
 they did: 9,830 (8,570–10,100) before the changes above, and 10,900 (10,600–11,000) after.
+
+They then alternated on a quiet EPYC guest too. 74bacf54 gave 18,000 (16,200–18,400), and 8e0ab09c **17,900** (17,500–17,900), at 434 µs on the primary, 192 on the standby and 201 in the generator. So the 14,600 was not the code's, and the changes gain nothing when mirrored.
 
 ### The other cases
 

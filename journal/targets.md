@@ -21,8 +21,8 @@ The farm's tables cover all changes together. A cache's six steps were not timed
 | Target | Reached | What stands in the way |
 |---|---|---|
 | 0.42 of the CPU time for each call | **0.51, 0.56 and 0.65** | Half is the kernel's, and the profile is flat. The target needs half of all user time removed ([call-cpu-time.md](call-cpu-time.md)) |
-| 250,000 calls/s with a p99 under 1 ms | 248,000 to 282,000 calls/s. **The p99 is 4.6 ms on a quiet host, and 26 to 47 on a busy one** | That rate is 89 to 100% of the server's limit. The p99 is 1 ms at 71%, so a call may take 44 µs instead of 54 ([tail-latency.md](tail-latency.md)) |
-| No case slower | Misses: 149,000 to 175,000 calls/s against 70,000 to 163,000. **The pause storm ends after 4.0 s against 2.7**, within its own target of 5 | 50,000 mutations wait at the resume, against about 31,000. If the generator shares four CPUs with the server, calls time out ([pause-storm.md](pause-storm.md), [loops-1](bugs/loops-1.md)) |
+| 250,000 calls/s with a p99 under 1 ms | 248,000 to 282,000 calls/s. **The p99 is 2.1 and 4.6 ms on quiet hosts, and 26 and 47 on busy ones** | That rate is 89 to 100% of the server's limit. The p99 is 1 ms at 71%, so a call may take 44 µs instead of 54 ([tail-latency.md](tail-latency.md)) |
+| No case slower | Misses: 149,000 to 175,000 calls/s against 70,000 to 163,000. **The pause storm ends after 3.1 to 4.0 s against 2.7**, and with a restart after 5.7 s against 7.2 | 50,000 mutations wait at the resume, against about 31,000. If the generator shares four CPUs with the server, calls time out ([pause-storm.md](pause-storm.md), [loops-1](bugs/loops-1.md)) |
 | A p99 of 10 ms in a restart with 8 million handles | **310 and 755 ms**, against 646 and 638; 13 ms without the first second | 4,000 reconnections take 0.52 s, and the target allows 0.04. It needs connections that survive the process ([handle-restart.md](handle-restart.md)) |
 | A cached `stat` beside 1,000 cold calls: under 1 ms | 0.5 ms at the median, with the disk at 95% of its rate | |
 | A cold directory's first entry in twice the local time | **0.19 to 0.21 s**, against 0.06 local. No call fails | Offsets are hashes, so all names are read first: 0.35 s of CPU time in `getdents`, and 0.1 s under one lock ([directory-offsets.md](directory-offsets.md)) |
@@ -72,7 +72,7 @@ Pairs are the mount and `nelfs run`. [upcall-cost.md](upcall-cost.md) has the ru
 | `git clone`, `cp -a`, `tar x`, SQLite: 1.4 times | **1.10, 1.15**, 1.41, 1.40 | Three or four flushes for each file, of calls that are promised durable |
 | Mirrored: 1.7 times | **1.50, 1.59**, 1.89, 1.82 | The same |
 | 50,000 mutations/s | **32,500** | 285 µs of CPU time each, where the target allows 320 with no idle time. Without the switch of credentials, fanotify and the marker it is 42,500 |
-MIRRORED_ROW
+| 30,000 mirrored | **17,900** | 830 µs of CPU time each, in the primary, the standby and the generator together, which share one machine |
 | 20 ms beside 20 bulk writers | 19.8; **28.5** mirrored | A folio of 1 MiB occupies the disk for 5 ms. Splitting the writes gave 9.8 ms, but tore snapshots ([unlogged-payloads.md](unlogged-payloads.md)) |
 | Mirrored creates in cold directories: 70% | 85% | |
 | Writes of 1 and 16 MiB: 75 and 65% of local | **27 and 37%** | The server's image reaches 64% without nelfs, and a write's stages are serial ([large-writes.md](large-writes.md)) |
@@ -86,7 +86,7 @@ MIRRORED_ROW
 | A limit on payloads in flight; paced writeback | Beside bulk writers, from 417 to 98 and then 20 ms. Those writers lose 24% if not mirrored |
 | Two Ps for each CPU; one confined walk with shared stamps | 17% and 13% more mutations a second |
 | `RWF_DSYNC` | None without FUA, and no device with FUA was measured |
-| Large writes over several connections | None |
+| Large writes over several connections | None beyond the noise ([large-files.md](large-files.md#writes-over-several-connections)) |
 
 ## Twice the best peer
 
