@@ -175,6 +175,19 @@ Its machines were noisier than those of the run with one validation in flight, s
 No cache was saturated by metadata: the four used 1.8 to 2.7 CPUs together. At 290 µs for each `stat`, the 27 CPUs of the mounts cannot exceed 93,000 a second, which is 2.2 times the best run of one server.
 `BenchmarkSessions` suffered more in the same runs: 13,000 to 55,000 `stat` calls/s with four caches, and 25,000 to 35,000 without, while its generator took 220 to 920 µs for each call. The primary executed 1.3 to 1.6% of the render mix.
 
+On a quiet host, 88b715d2 gave these in three runs with `-warm-up 4s`. c25c1c94 alternated with it, and had the same medians within 10%.
+
+| | One server | Four caches | Times | A server's CPU time for each, µs; a cache's |
+|---|--:|--:|--:|--:|
+| `stat`/s | 47,800 (45,900–50,900) | 34,700 (33,700–35,400) | **0.73** | 21; 96 |
+| Reads of 1 MiB, MiB/s | 1,137 (1,051–1,154) | 3,939 (3,858–3,942) | 3.5 | 869; 1,011 |
+
+**So on one machine, caches slow a flood of `stat` down.** The mounts and their callers then take 745 µs of CPU time for each, against 247, which fills their 27 CPUs, and the caches are 83% busy. Why a call costs each side three to five times as much was not traced.
+One guess is that the single server is saturated, and so answers large batches, while each cache wakes up for few calls. The other is that eight threads of a mount hand each cache's one link to each other.
+
+`-bench Sessions -caches 4 -sessions 300 -mixes render -rates 40000,80000` ran beside those. At 40,000 calls/s the four caches of one CPU were 77% busy; a call took 1.8 ms (1.7–2.9), and **the p99 was 25 ms** (23–62), mutations included.
+They saturated at 72,000 to 76,000 calls/s. So the studio's p99 of 2 ms is not shown; no run had caches with CPUs to spare. The primary executed 1.3 to 1.6% at the lower rate, and 2.7 to 3.0% at the higher.
+
 ### Where a cache's time goes
 
 A cache in the launch and the compile of 4,000 mounts used 17% of its CPUs. Sends took 20% of that, waits for events 14%, the kernel's permission check 11%, receives 9%, and the walk through its entries 4%. Nothing there was cut, since its link was the limit.

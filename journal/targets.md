@@ -7,10 +7,10 @@ Ratios are to release 06d6d31, and **bold** misses its target. The machines' hos
 
 FARM_ROWS
 | Calls and bytes 80% of linear, to 16 caches | 91 to 99% from four caches, **66 to 71% from two**, at 14abdd90 | Bare TLS scaled 66% from those two machines too. With 24 caches the workstations give first ([farm.md](farm.md), [farm-limits.md](farm-limits.md)) |
-| Four caches of one CPU with real mounts: 3 times one server | **Reads 2.4, `stat` 1.4, the mix 0.9**, on a starved host. Reads once reached 3.4 | A `stat` costs a mount and its caller 290 to 480 µs, so the other 27 CPUs offer at most 2.2 times one server's calls ([caches.md](caches.md)) |
+| Four caches of one CPU with real mounts: 3 times one server | Reads 3.5; **`stat` 0.73** | Through caches a `stat` costs a mount and its caller 745 µs instead of 247, which fills the other 27 CPUs. The cause is not traced ([caches.md](caches.md)) |
 | The primary executes under 5% of the render mix | 1.5% | |
 | It validates 2,000,000 calls/s on 4 CPUs, on one file too | 2.2 million (1.96–4.5) opens of one file, with four validations of 32 in flight, as a cache has. **1.2** with one | Each validation's system calls and wake-up ([change-feed.md](change-feed.md)) |
-STUDIO_ROW
+| 2,000,000 calls/s with a p99 under 2 ms, and 100 GB/s, on 17 servers | Calls and bytes by extrapolation only: 40 µs for a call is 5 CPUs of each cache, and 1,000 MiB/s for each CPU is 6 more. **The p99 was 25 ms**, with caches of one CPU at 77% load | No run had both caches with CPUs to spare and a fast network ([caches.md](caches.md)) |
 | A failed cache fails no call, and adds at most 100 ms | No call failed. With 1,024 mounts the slowest took 171 to **199 ms**, beside 95 without a fault | Reads above 288 KiB wait for the timeout, which grows with congestion ([cache-routing.md](cache-routing.md)) |
 | Mutations at most 10% slower beside caches | **11%** with 64 callers and **21%** with one, against the same load on another primary; **20 and 32%** against an idle machine | With 64 callers, 7.5 of 8 CPUs are busy. One caller loses 90 µs in its flush and 90 beside it, which were not traced ([change-feed.md](change-feed.md)) |
 
