@@ -420,3 +420,39 @@ That was one run without 06d6d31 beside it, in [farm-limits.md](farm-limits.md),
 ## The code after the last tuning
 
 **The question.** Did the changes after 74bacf54 cost speed with 4,000 mounts, or did the machines? The same cluster on fresh machines, with 06d6d31 between the runs.
+
+**The answer: the machines.** 88b715d2 ran twice and 06d6d31 twice, alternately, and every result was right. The ratios are close to those of 14abdd90, and the last worker is at 2.6 times the limit, against 3.0 then.
+That is two runs of each, not three: a wrong path in my start script had left the cluster idle for nine minutes. A bare round trip took 1.5 to 1.8 ms, and all servers gave 291,000 to 316,000 bare requests/s and 6,900 to 7,800 MiB/s.
+
+| Seconds: 50%; 90%; last | 88b715d2 | 06d6d31 | 88b715d2 | 06d6d31 | Times as fast, by the means | Limit, 13 servers |
+|---|--:|--:|--:|--:|--:|--:|
+| Launch | 20.4; 22.2; 32.8 | 106; 112; 117 | 20.6; 22.3; 33.3 | 122; 130; 131 | 5.6; 5.4; **3.8** | 14.1; 12.3 |
+| Compile | 14.2; 15.3; 23.5 | 68.6; 71.3; 77.4 | 16.2; 17.0; 29.8 | 76.9; 81.3; 83.4 | **4.8**; **4.7**; **3.0** | 9.6; 10.0 |
+| Load | 3.4; 3.8; 5.0 | 17.3; 20.4; 21.8 | 3.4; 3.7; 5.3 | 14.6; 18.1; 18.5 | **4.7**; 5.1; **3.9** | 2.0; 1.8 |
+| Publish | 5.0; 5.5; 5.6 | 17.0; 17.4; 17.6 | 5.2; 5.8; 5.8 | 9.9; 10.4; 10.5 | 2.6; 2.5; 2.5 | 1.7; 2.5 |
+| Total | 43.0; 46.9; 66.8 | 209; 221; 234 | 45.4; 48.7; 74.2 | 223; 239; 244 | 4.9; 4.8; 3.4 | 27.4; 26.5 |
+
+| Round trip, ms: p50; p99 | Launch | Compile | Load | Publish |
+|---|--:|--:|--:|--:|
+| 88b715d2 | 18–20; 62–63 | 18–19; 78–97 | 24–25; 99–116 | 277–294; 1,730–1,740 |
+| 06d6d31 | 103–123; 229–273 | 91–105; 212–231 | 82–94; 212–243 | 604–705; 2,790–5,370 |
+
+In the first run, up to the 90%, workers computed for at most 1% of their time, and waited for servers for 97 to 100%. Its hosts:
+
+| Phase | Host | nelfs | Other, with the tunnel | Kernel network | Disk wait | Hypervisor | Idle | MiB/s sent |
+|---|---|--:|--:|--:|--:|--:|--:|--:|
+| Launch | The `software` primary | 14% | 15% | 4% | 1% | 2% | 64% | 6.3 |
+| | Its 12 caches | 12–16% | 10–17% | 3–4% | 0% | 0–30% | 44–67% | 13–36 |
+| | Median workstation | 16% | 12% | 2% | 0% | 5% | 64% | 2.6 at most |
+| | Busiest workstation | 21% | 3% | 2% | 0% | **60%** | 14% | 0.6 at most |
+| Compile | The `software` primary | 13% | 13% | 3% | 0% | 1% | 71% | 6.4 |
+| | Its 12 caches | 10–20% | 12–17% | 3–4% | 0–1% | 1–21% | 49–66% | 7–11 |
+| | Median workstation | 19% | 14% | 2% | 0% | 0% | 64% | 0.9 at most |
+| | Busiest workstation | 19% | 4% | 1% | 0% | **61%** | 14% | 0.5 at most |
+| Load | All servers | 6–22% | 3–17% | 1–4% | 0% | 1–41% | 39–64% | 20–92 |
+| | Median workstation | 13% | 11% | 2% | 0% | 1% | 73% | 6.6 at most |
+| Publish | `show0`'s primary | 37% | 20% | 4% | 5% | 2% | 30% | 64 |
+| | Its standby | 21% | 11% | 2% | 9% | 0% | 56% | 56 at most |
+
+**Up to the 90%, the servers' links are the limit:** the reading phases are within 1.6 to 2.0 times theirs, and each server's tunnel takes about one of its eight CPUs. **The last workers** of the launch and the compile were on one to four workstations that had lost 45 to 61% of their CPU time.
+In the publish they were the mirrored show's, whose median worker took 2.5 to 2.8 times as long as the others'.

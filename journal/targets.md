@@ -5,7 +5,11 @@ Ratios are to release 06d6d31, and **bold** misses its target. The machines' hos
 
 ## The farm, and caches
 
-FARM_ROWS
+| Target | Reached | What stands in the way |
+|---|---|---|
+| Launch, compile and load 5 times as fast | For the median worker 5.6, **4.8 and 4.7**. For the last **3.8, 3.0 and 3.9** | Workstations that have lost 45 to 61% of their CPU time. The mounts take 56% of the rest, in a flat profile. With 24 caches the last worker gains nothing ([farm.md](farm.md#the-code-after-the-last-tuning), [farm-limits.md](farm-limits.md)) |
+| Within twice the limit of all links | 1.6 to 2.0 at the 90%; **2.5 to 2.7** for the last | The same |
+| The publish within twice its limit | **2.7**, and 2.5 times as fast | The mirrored show's primary, whose CPUs are 70% busy and whose disk is 65% ([publish.md](publish.md)) |
 | Calls and bytes 80% of linear, to 16 caches | 91 to 99% from four caches, **66 to 71% from two**, at 14abdd90 | Bare TLS scaled 66% from those two machines too. With 24 caches the workstations give first ([farm.md](farm.md), [farm-limits.md](farm-limits.md)) |
 | Four caches of one CPU with real mounts: 3 times one server | Reads 3.5; **`stat` 0.73** | Through caches a `stat` costs a mount and its caller 745 µs instead of 247, which fills the other 27 CPUs. The cause is not traced ([caches.md](caches.md)) |
 | The primary executes under 5% of the render mix | 1.5% | |
